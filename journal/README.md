@@ -91,6 +91,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [A leaner follower](lean-follower.md): huge pages that first made it slower, tokens that are cheaper to verify than to remember, and longer batches.
 - [Profile-guided builds](profile-guided-builds.md): a recorded profile gives every build a tenth.
 - [Choosing what to evict from a cache](eviction.md): why an entry's size matters more than resistance to scans.
+- [Probation for new entries](probation.md): up to a fifth fewer misses in the same memory.
 - [Tickets: hits that do not wait behind misses](tickets.md): replies out of order, and two client features that we removed.
 - [Making a read of the store cheaper](store-reads.md): over half of a RocksDB get went to finding its index.
 - [Reading a graph that is far larger than memory](disk-reads.md): batches of direct reads beneath RocksDB.
@@ -140,6 +141,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Sleeping between iterations to form larger batches](pacing.md): our first way to save CPU on threads that are not saturated. Superseded.
 - [Pacing a follower's packets by its leader's replies](packet-pacing.md): why a small leader was just as busy under less load. Superseded.
 - [Batching by load, and not by sleeping](batching-by-load.md): what replaced the two entries above, and the two delays that are still worth their cost.
+- [Serving a busy proxy's clients in batches](proxy-sweep.md): what reading them late saves, and why only those that never write are.
 - [Sharing a follower's wake-ups among a fleet](beats.md): delaying only the connections that can wait, the proxy's tick, and where the memory goes.
 - [What waking threads costs the feed benchmark](waking-threads.md): the pool of readers, huge pages, and a wrong guess about level 0.
 - [The cost of a render far below the peak](low-rates.md): batching a load once it has proved to be an open loop, and why we removed that.

@@ -70,6 +70,18 @@ enum State {
 }
 
 impl Run {
+    /// A run that seldom has to grow for this plan, for a host that does not reuse its runs.
+    pub fn with_room_for(plan: &Plan) -> Run {
+        let steps = plan.steps.len();
+        Run {
+            reads: Vec::with_capacity(steps),
+            answers: Vec::with_capacity(steps),
+            text: Vec::with_capacity(steps * TYPICAL_ANSWER),
+            id2s: Vec::with_capacity(FEW_IDS),
+            ..Run::default()
+        }
+    }
+
     /// The addresses that the end of a round touches, for a host that prefetches them.
     #[inline]
     pub fn working_set(&self, plan: &Plan) -> [Range<usize>; 6] {

@@ -6,9 +6,8 @@
 //! Input that arrives at an empty socket is new. While the socket is left unread, the client's machine may hold older
 //! input back, but no more than the buffers take.
 
-use std::collections::VecDeque;
-
 use liana_model::Millis;
+use smallvec::SmallVec;
 
 /// A write that may have waited for this long behind its connection's earlier commands is not made, because its `ONCE` key
 /// has only a minute to spare for such waits. An idle HTTP connection is closed sooner.
@@ -33,8 +32,8 @@ const MARK_EVERY: Millis = 1000;
 pub struct InputAge {
     /// How many bytes have been read from the socket.
     read: u64,
-    /// All input from each of these offsets on was sent after its time. Both rise.
-    marks: VecDeque<(u64, Millis)>,
+    /// All input from each of these offsets on was sent after its time. Both rise. Few connections ever need more than two.
+    marks: SmallVec<[(u64, Millis); 2]>,
     unread_since: Option<Millis>,
     caught_up_at: Millis,
 }
@@ -43,13 +42,13 @@ impl InputAge {
     /// Call this whenever the socket may have new input, before reading any of it.
     #[inline]
     pub fn note_event(&mut self, now: Millis) {
-        if self.marks.back().is_some_and(|&(_, at)| now < at + MARK_EVERY) {
+        if self.marks.last().is_some_and(|&(_, at)| now < at + MARK_EVERY) {
             return;
         }
         let is_held_back = self.unread_since.is_some() || now < self.caught_up_at;
         let offset = self.read + if is_held_back { BUFFERED_BYTES } else { 0 };
         self.marks.truncate(self.marks.partition_point(|&(earlier, _)| earlier < offset));
-        self.marks.push_back((offset, now));
+        self.marks.push((offset, now));
     }
 
     /// Counts bytes that have been read from the socket.
@@ -73,9 +72,9 @@ impl InputAge {
     pub fn age(&mut self, waiting: usize, now: Millis) -> Millis {
         let taken = self.read.saturating_sub(waiting as u64);
         while self.marks.get(1).is_some_and(|&(offset, _)| offset <= taken) {
-            self.marks.pop_front();
+            self.marks.remove(0);
         }
-        self.marks.front().filter(|_| waiting > 0).map_or(0, |&(_, at)| now.saturating_sub(at))
+        self.marks.first().filter(|_| waiting > 0).map_or(0, |&(_, at)| now.saturating_sub(at))
     }
 }
 

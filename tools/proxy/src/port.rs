@@ -1,13 +1,19 @@
 //! The buffers of one socket, and the means to wake the task that serves it.
 
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::pin::Pin;
+use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::connection::ConnectionId;
+
 /// An empty buffer keeps this much memory, so that thousands of idle connections take little.
 const KEPT_BYTES: usize = 4 << 10;
+/// The allocator keeps no larger ones at hand.
+const RELEASED_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub struct Port {
@@ -18,14 +24,42 @@ pub struct Port {
     sent: usize,
     /// The memory of a client's TLS.
     tls_bytes: usize,
-    /// Set while the task sleeps.
-    pub waker: Option<Waker>,
+    /// Set while nothing is being done for the socket.
+    pub sleeper: Option<Sleeper>,
+}
+
+/// Who serves a socket.
+pub enum Sleeper {
+    Task(Waker),
+    Swept(Rc<Woken>, ConnectionId),
+}
+
+/// The swept connections whose ports have been woken, and the one task that serves them all.
+#[derive(Default)]
+pub struct Woken {
+    ids: RefCell<Vec<ConnectionId>>,
+    task: Cell<Option<Waker>>,
+}
+
+impl Woken {
+    pub fn push(&self, id: ConnectionId) {
+        self.ids.borrow_mut().push(id);
+        self.task.take().into_iter().for_each(Waker::wake);
+    }
+
+    /// Moves those that have been woken to `ids`. The next one wakes `task`.
+    pub fn take(&self, ids: &mut Vec<ConnectionId>, task: &Waker) {
+        ids.append(&mut self.ids.borrow_mut());
+        self.task.set(Some(task.clone()));
+    }
 }
 
 impl Port {
     pub fn wake(&mut self) {
-        if let Some(waker) = self.waker.take() {
-            waker.wake();
+        match self.sleeper.take() {
+            Some(Sleeper::Task(waker)) => waker.wake(),
+            Some(Sleeper::Swept(woken, id)) => woken.push(id),
+            None => {}
         }
     }
 
@@ -91,5 +125,14 @@ impl Port {
             self.output.drain(..std::mem::take(&mut self.sent));
         }
         Ok(has_sent)
+    }
+}
+
+/// Frees a buffer that is small and empty. The allocator's next one is that which was used last, by any socket, and so is still in
+/// the processor's cache.
+#[inline]
+pub fn release_if_empty(buffer: &mut Vec<u8>) {
+    if buffer.is_empty() && buffer.capacity() <= RELEASED_BYTES {
+        *buffer = Vec::new();
     }
 }

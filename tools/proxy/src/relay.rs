@@ -12,6 +12,7 @@ use slotmap::SlotMap;
 use smallvec::SmallVec;
 
 use crate::connection::{Connection, ConnectionId, prefetch_for_answers};
+use crate::port::release_if_empty;
 use crate::strangers::Stranger;
 use crate::upstream::{Failure, Lane, LinkId, NEXT_REPLIES, Upstream};
 
@@ -126,6 +127,7 @@ impl Relay {
         input.drain(..taken);
         let link = &mut self.upstream.links[id];
         link.port.input = input;
+        release_if_empty(&mut link.port.input);
         if let Some(limit) = link.max_request {
             self.upstream.followers.note_max_request(link.follower, limit);
         }
@@ -202,11 +204,14 @@ impl Relay {
         }
     }
 
-    pub fn note_growth(&mut self, bytes: usize) {
+    /// Returns whether the memory has been checked, which may have closed connections and links.
+    pub fn note_growth(&mut self, bytes: usize) -> bool {
         self.received_since_check += bytes + std::mem::take(&mut self.upstream.repeated_bytes);
-        if self.received_since_check > self.memory / CHECKS_PER_FILL {
+        let is_due = self.received_since_check > self.memory / CHECKS_PER_FILL;
+        if is_due {
             self.limit_memory();
         }
+        is_due
     }
 
     /// Closes the largest of the clients that have not logged in, so that they cannot get others closed.

@@ -30,8 +30,13 @@ pub fn scrape(http: &str, series: &str) -> u64 {
 }
 
 pub fn scrape_text(http: &str, series: &str) -> String {
+    scrape_with_headers(http, series, "")
+}
+
+/// Each of the `headers` must end with its line.
+pub fn scrape_with_headers(http: &str, series: &str, headers: &str) -> String {
     let mut node = TcpStream::connect(http).unwrap();
-    node.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    node.write_all(format!("GET /metrics HTTP/1.0\r\n{headers}\r\n").as_bytes()).unwrap();
     let mut page = String::new();
     node.read_to_string(&mut page).unwrap();
     let value = page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));

@@ -31,7 +31,7 @@ pub use fault_injection::{
     stall_before_reading,
 };
 pub use link_writes::with_link_writes;
-pub use metrics::{reads, scrape, scrape_text, store_reads};
+pub use metrics::{reads, scrape, scrape_text, scrape_with_headers, store_reads};
 pub use postgres::Postgres;
 pub use process::{Process, exists, peak_mebibytes};
 pub use proxy::editing_proxy;

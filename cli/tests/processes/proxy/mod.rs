@@ -9,6 +9,7 @@ mod plans;
 mod reads;
 mod scans;
 mod socket;
+pub mod sweep;
 mod writes;
 
 use std::io::{BufRead, BufReader, Write};
@@ -16,7 +17,10 @@ use std::net::TcpStream;
 
 use liana_model::slot::slot_of;
 
-use crate::harness::{Client, DevCluster, Process, TIMEOUT, TestEnv, scrape, wait_for};
+use crate::harness::{Client, DevCluster, Process, TIMEOUT, TestEnv, scrape_with_headers, wait_for};
+
+/// What [`Proxy::metric`] sends. A proxy needs it in `LIANA_METRICS_PASSWORD` only if its cluster has passwords.
+pub const METRICS_PASSWORD: &str = "only-for-the-metrics-of-a-test";
 
 /// A running proxy, on the last ports of its test.
 pub struct Proxy {
@@ -41,7 +45,8 @@ impl Proxy {
     }
 
     pub fn metric(&self, series: &str) -> u64 {
-        scrape(&self.http, &format!("liana_proxy_{series}"))
+        let login = format!("Authorization: Bearer {METRICS_PASSWORD}\r\n");
+        scrape_with_headers(&self.http, &format!("liana_proxy_{series}"), &login).parse().unwrap()
     }
 
     /// Sends inline commands on a new connection, and does not wait for their replies.

@@ -7,7 +7,7 @@ use rustix::process::{Signal, kill_process};
 
 use super::{Cluster, init, send_sighup};
 use crate::harness::{Client, TestEnv, eventually, read_until_closed, timed};
-use crate::proxy::Proxy;
+use crate::proxy::{METRICS_PASSWORD, Proxy, sweep};
 
 const AUTHORITY: &str = "--ca cluster.keys/ca.pem";
 const CERTIFICATE: &str =
@@ -226,4 +226,22 @@ fn a_burst_of_logins_with_one_password_opens_few_links() {
     signal_follower(Signal::CONT);
     assert!(sockets < 500, "{sockets}");
     assert!(clients.into_iter().all(|client| read_until_closed(client).ends_with("+OK\r\n+OK\r\n")));
+}
+
+#[test]
+fn swept_readers_may_use_tls() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let password = &cluster.passwords[1];
+    let proxy = Proxy::start(
+        &env,
+        &format!("{AUTHORITY} {CERTIFICATE}"),
+        &[("LIANA_PASSWORD", password), ("LIANA_METRICS_PASSWORD", METRICS_PASSWORD)],
+    );
+    let authority = env.path("cluster.keys/ca.pem");
+    sweep::readers_may_write_or_take_large_replies_or_outlast_the_gathering(&proxy, || {
+        let mut client = Client::connect_securely(&proxy.address, &authority);
+        client.call::<()>(&format!("AUTH {password}"));
+        client
+    });
 }

@@ -14,6 +14,7 @@ use liana_protocol::send_times::{MAX_BACKLOG_WAIT, backlog_refusal};
 use super::backlog::Backlog;
 use super::read::Read;
 use super::{Connection, plans};
+use crate::prefetch::prefetch_ends;
 use crate::upstream::{Fit, Upstream};
 
 const MAX_COMMANDS: usize = 16_384;
@@ -68,6 +69,10 @@ pub struct Intake {
 impl Intake {
     pub fn is_paused(&self) -> bool {
         self.is_full || self.is_waiting
+    }
+
+    pub fn prefetch(&self) {
+        prefetch_ends(&self.arrivals);
     }
 
     pub fn has_backlog(&self) -> bool {

@@ -13,6 +13,7 @@ mod block;
 pub mod bulk_loads;
 mod control;
 pub mod feed_reads;
+mod habits;
 mod input;
 pub mod login;
 pub mod ordered;
@@ -31,6 +32,8 @@ use liana_model::Millis;
 use liana_protocol::resp::{Code, Error, Protocol, Reply};
 
 use self::block::Block;
+use self::habits::Habits;
+pub use self::habits::Urgency;
 use self::input::Intake;
 use self::login::WrongPasswords;
 use self::ordered::Order;
@@ -39,7 +42,7 @@ use self::pacing::Pacing;
 use self::queue::{Queue, State};
 use self::reads::ReadWindow;
 use crate::port::Port;
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_ends};
 use crate::relay::UPKEEP_EVERY;
 use crate::strangers::Stranger;
 use crate::upstream::floors::Floors;
@@ -90,6 +93,7 @@ pub struct Connection {
     pub opened_at: Millis,
     /// For how long the socket has taken none of the output.
     clogged_for: Millis,
+    habits: Habits,
 }
 
 impl Connection {
@@ -121,6 +125,7 @@ impl Connection {
             lease_ends_at: Millis::MAX,
             opened_at: upstream.now,
             clogged_for: 0,
+            habits: Habits::default(),
         }
     }
 
@@ -277,6 +282,15 @@ impl Connection {
             self.start_read_again(outdated, upstream);
         }
         self.port.wake();
+    }
+}
+
+/// Prefetches what a turn of each of these connections will touch.
+pub fn prefetch_for_turns(connections: &[&Connection]) {
+    connections.iter().for_each(|connection| prefetch(*connection));
+    for connection in connections {
+        connection.intake.prefetch();
+        prefetch_ends(&connection.pacing.backlog);
     }
 }
 

@@ -84,10 +84,12 @@ impl Connection {
                     return;
                 }
                 if at == 0 {
-                    read.parts
-                        .iter()
-                        .take(PREFETCHED_PARTS)
-                        .for_each(|part| upstream.floors.prefetch(part.slot));
+                    for part in read.parts.iter().take(PREFETCHED_PARTS) {
+                        upstream.floors.prefetch(part.slot);
+                        // These loads overlap here, and would not between the parts' commands.
+                        let routes = &upstream.followers.routes;
+                        std::hint::black_box((routes.owner(part.id), routes.is_hot(part.id)));
+                    }
                 }
                 read.sent_parts = at + 1;
                 read.parts[at].weight_in_flight = read.weight(at);

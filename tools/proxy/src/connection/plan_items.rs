@@ -12,6 +12,8 @@ use smallvec::SmallVec;
 use super::encoded;
 use crate::prefetch::{prefetch, prefetch_addresses};
 
+const TYPICAL_ROUND: usize = 8;
+
 pub struct PlanItems {
     plan: Plan,
     run: Run,
@@ -41,14 +43,14 @@ impl PlanItems {
             type_ends.push(type_names.len() as u16);
         }
         Box::new(PlanItems {
+            run: Run::with_room_for(&plan),
             plan,
-            run: Run::default(),
             protocol,
             type_names,
             type_ends,
             checks_types,
             room,
-            items: Vec::new(),
+            items: Vec::with_capacity(TYPICAL_ROUND),
         })
     }
 

@@ -87,6 +87,13 @@ impl Queue {
         self.entries.shrink_to(KEPT_ENTRIES.max(2 * self.len()));
     }
 
+    /// Like [`release_if_empty`](crate::port::release_if_empty) for a buffer.
+    pub fn release_if_empty(&mut self) {
+        if self.is_empty() && self.entries.capacity() <= KEPT_ENTRIES {
+            self.entries = VecDeque::new();
+        }
+    }
+
     pub fn front(&self) -> Option<&State> {
         self.entries.front().map(|entry| &entry.state)
     }
@@ -100,6 +107,9 @@ impl Queue {
     #[inline]
     pub fn push(&mut self, state: State, bytes: usize, arrived_at: Millis) -> u64 {
         self.bytes += bytes;
+        if self.entries.capacity() == 0 {
+            self.entries.reserve_exact(1);
+        }
         self.entries.push_back(Entry { state, arrived_at, bytes, load: None });
         self.first + self.len() as u64 - 1
     }

@@ -16,8 +16,11 @@ use super::plan_items::PlanItems;
 use crate::prefetch::{prefetch, prefetch_addresses};
 use crate::upstream::Tried;
 
-/// Room for a typical command and its answers, so that a read allocates once.
-const TYPICAL_BYTES: usize = 768;
+/// Room for a typical command and for the answers of its first few items, so that a read allocates once.
+const TYPICAL_COMMAND_BYTES: usize = 256;
+const TYPICAL_ANSWER_BYTES: usize = 512;
+const FEW_ITEMS: usize = 4;
+const ARRAY_HEADER_BYTES: usize = 8;
 /// This much of a command weighs as much as an item.
 const BYTES_PER_WEIGHT: usize = 1 << 10;
 
@@ -154,7 +157,9 @@ impl Read {
     #[inline]
     fn without_parts(option_words: &[&[u8]], request: &ReadRequest, is_private: bool) -> Read {
         let freshness = &request.freshness;
-        let mut text = Vec::with_capacity(TYPICAL_BYTES);
+        // A plan's options come with no items.
+        let items = if request.items.is_empty() { FEW_ITEMS } else { request.items.len().min(FEW_ITEMS) };
+        let mut text = Vec::with_capacity(TYPICAL_COMMAND_BYTES + items * TYPICAL_ANSWER_BYTES);
         let mut options = Words::default();
         options.append(&mut text, |text| copy_words(option_words, text));
         let is_short = |age| u128::from(age) < SHORT_MAX_AGE.as_millis();
@@ -240,7 +245,7 @@ impl Read {
     #[inline]
     pub fn prefetch_for_answer(&self, part: usize) {
         let end = self.text.as_ptr_range().end.addr();
-        prefetch_addresses(end..end + TYPICAL_BYTES / 2);
+        prefetch_addresses(end..end + TYPICAL_ANSWER_BYTES);
         self.parts.get(part).into_iter().for_each(prefetch);
         self.plan.as_deref().into_iter().for_each(prefetch);
     }
@@ -353,6 +358,7 @@ impl Read {
         if let Some(plan) = &self.plan {
             return plan.write_reply(out);
         }
+        out.reserve(self.answers.iter().map(Range::len).sum::<usize>() + ARRAY_HEADER_BYTES);
         if self.as_array {
             Reply::new(out, Protocol::Resp2).array(self.answers.len());
         }

@@ -83,7 +83,7 @@ pub struct Upstream {
     pub hedges: Budget,
     pub metrics: Metrics,
     pub gathering: Gathering,
-    is_ticking: bool,
+    pub is_ticking: bool,
     pub is_monitoring: bool,
     pub has_spare_memory: bool,
     /// The copies of reads' options that have been made since the relay last counted them.

@@ -30,6 +30,8 @@ const WINDOW: Millis = 300;
 const MIN_CONNECTIONS: usize = 3;
 /// A follower's own beat leaves about two milliseconds of a proxy's tick for the miss, and the disk needs one of them.
 const FOLLOWERS_PERIOD: Millis = 1;
+/// Fewer packets for a beat would save too little to be worth any delay of a miss.
+const FOLLOWERS_PACKETS_PER_BEAT: u64 = 2;
 const EVENTS_PER_POLL: usize = 1024;
 
 pub struct Beats {
@@ -88,8 +90,13 @@ impl Mesh {
             self.place(&mut beats.leaders, Role::Leader, leaders, now);
 
             let mut followers = self.keys_of(Role::Follower, |it| it.has_slack);
-            let packets = followers.iter().map(|&key| self.connections[key].packets_received).sum();
-            if !is_busy(packets, FOLLOWERS_PERIOD, window, beats.followers.next.is_some()) {
+            let packets = followers.iter().map(|&key| self.connections[key].packets_received).sum::<u64>();
+            if !is_busy(
+                packets / FOLLOWERS_PACKETS_PER_BEAT,
+                FOLLOWERS_PERIOD,
+                window,
+                beats.followers.next.is_some(),
+            ) {
                 followers.clear();
             }
             self.place(&mut beats.followers, Role::Follower, followers, now);

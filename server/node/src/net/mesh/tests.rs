@@ -141,7 +141,7 @@ fn a_leader_is_woken_by_every_follower_but_those_that_have_slack_and_together_fi
         events.iter().count()
     };
     assert_eq!(woken_by(2, [false; 4]), 4);
-    assert_eq!(woken_by(10, [true; 4]), 4);
+    assert_eq!(woken_by(3, [true; 4]), 4);
     assert_eq!(woken_by(2, [true; 4]), 0);
     assert_eq!(woken_by(2, [true, true, true, false]), 1);
     assert_eq!(woken_by(2, [true, true, false, false]), 4);

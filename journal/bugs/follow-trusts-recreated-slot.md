@@ -1,20 +1,29 @@
-# `liana follow` trusted a slot that had been made again after a failover
+# `liana follow` trusted a slot that had been made again after a failover or a restore
 
-**Status: fixed for every promotion, and for a restore that is not followed by another restart. The rest is open.**
+**It is fixed.**
 
 **How it showed.** Found by an independent test of the connectors. A lagging standby was promoted, and a slot of the same name was created on it. The command went on, skipped an update, kept a lost row, and `--wait` succeeded (`testing/defects/tools/follow_trusts_recreated_slot.py`).
 
 **Cause.** The check of continuity replays the log from the slot to the checkpoint, and took all before the slot for confirmed. That holds only for the slot that the command itself has moved.
 
-**Fix.** The checkpoint has the log's lineage: where each timeline ended, and when the server started. At each connection, the command finds where this log left that one: at the first timeline that differs, or else where the server's recovery ended, if it has restarted. If that is before the checkpoint and the slot is past it, the command stops. A synchronised slot is never past it. A checkpoint of an earlier release is trusted, and gains the lineage at its next save.
+**Fix.** The checkpoint names a *witness*: the last transaction that the stream has shown, by its position, id and time. The slot is never confirmed past it, and each stream must show it again before anything is saved.
+Only a log that is the same up to there can, and a slot that was made after a fork lies beyond it.
 
-**What is left.** PostgreSQL starts from an old copy without a promotion, and before the command reaches it, the server restarts once more and the slot is made again, in either order. The timeline is the same, and the second start has erased where the first recovery ended. It is a known issue.
+So that the slot still moves, the command commits an empty message after the last mapped transaction, and whenever the log has grown by 4 KiB since. If it may be a synchronous standby, it does so for any growth.
+A copy counts only once it has a witness. A checkpoint of an earlier release is trusted, and gains one at its first save.
 
-**What else was tried.** We thought through two ways to end the rest, and built neither.
+| Attempt | Why it failed |
+|---|---|
+| To record where each timeline ended, and where the last recovery did | It was built, and caught every promotion. But a restore keeps the timeline, and a second restart erases where the first recovery ended. The witness has replaced it. |
+| To confirm only odd positions, which no new slot has | One byte less never releases a synchronous commit, and one byte more skips a transaction. |
+| To name a message that lies ahead of the checkpoint | After a long stop, the whole backlog would have to be decoded before the first write. |
+| To take only the command's own messages for witnesses | A backlog has none, so the slot would stand still until it had been worked off. |
 
-- Confirm only odd positions, which no new slot has. But one byte less never releases a synchronous commit, and one byte more skips a transaction.
-- Write a marker into the log at each checkpoint, and confirm only up to the last one, so that every stream must show it again. That would work, but a synchronous standby must confirm each commit at once, and the command would write to an idle PostgreSQL. It is the fix to try next.
+We had feared that a synchronous commit would wait for the message. It does, for up to 250 ms, but a position is now confirmed as soon as it is saved, which used to take as long.
+A clean shutdown waits for each stream to confirm the whole log, which this one never does. It ends because the command's other sessions are closed first.
 
-**Tests.** `a_slot_that_is_made_anew_after_a_promotion_or_a_restore_stops_it`, which fails on 1d5d46e6, and `a_slot_beyond_a_fork_that_precedes_the_checkpoint_is_refused`. `a_slot_that_is_made_anew_between_a_restore_and_a_restart_stops_it` is expected to fail.
+**Tests.** `a_slot_that_is_made_anew_between_a_restore_and_a_restart_stops_it`, which was the expected failure, `a_slot_that_is_made_anew_after_a_promotion_or_a_restore_stops_it`, `a_postgresql_that_restarts_twice_without_a_loss_is_followed_on_and_then_left_idle`, and the unit tests of `continuity.rs`.
+`it_does_not_continue_over_a_gap` waited for the slot to reach the very end of the log. It now waits for it to pass the insert.
 
-**Cost.** Up to four short queries at each connection.
+**Cost.** Up to four empty commits a second in PostgreSQL. An idle server gets none, or one every 15 s if the command may be its synchronous standby.
+A failover that loses the witness stops the command, even if it has lost no mapped change. From PostgreSQL 15 on, the stream also carries other programs' logical messages, and one of over 128 MiB stops it.

@@ -6,8 +6,10 @@
 //! log. On its way to the checkpoint, the stream must end with that same transaction. If it does not, PostgreSQL has
 //! lost a transaction that Liana has, or has one that Liana would skip.
 //!
-//! That proves nothing of the log before the slot. A slot that was made anew after the log had forked may lie beyond changes that
-//! Liana never saw, so the checkpoint also has the log's [`Lineage`], and the slot must not be past the fork.
+//! That proves nothing of the log before the slot, and a slot that was made anew after the log had forked may lie beyond changes
+//! that Liana never saw. So the checkpoint also names a *witness*, which is the last transaction of any kind that the stream has
+//! shown. The slot is never moved past it, so each stream must show it again, which only a log that is the same up to there can.
+//! Where the log goes on without a transaction for the stream, [`Heartbeat`] commits one.
 
 use std::collections::VecDeque;
 
@@ -30,48 +32,48 @@ pub struct Commit {
     pub time: i64,
 }
 
-/// The places at which a server's log may differ from another's.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lineage {
-    /// Where each of its timelines ended, from the first on. Every promotion adds one.
-    pub timeline_ends: Vec<Lsn>,
-    /// When the server started.
-    pub started_at: String,
-    /// Where its recovery then ended, if it had one. A copy of a disk goes on from there in the same timeline.
-    pub recovered_to: Option<Lsn>,
-}
-
-impl Lineage {
-    /// Fails if this log has left the one that was followed before `checkpoint`, and the slot begins after that.
-    pub fn check(&self, followed: &Lineage, checkpoint: Lsn, slot: Lsn) -> Result<()> {
-        let shared =
-            self.timeline_ends.iter().zip(&followed.timeline_ends).take_while(|(a, b)| a == b).count();
-        let promotions = [self, followed].map(|log| log.timeline_ends.get(shared).copied());
-        let recovery = self.recovered_to.filter(|_| self.started_at != followed.started_at);
-        let fork = promotions.into_iter().chain([recovery]).flatten().min();
-        ensure!(fork.is_none_or(|fork| fork >= checkpoint || slot <= fork), LOG_DIFFERS);
-        Ok(())
-    }
-}
-
-/// The transactions of one stream that changed a mapped table.
+/// The transactions of one stream.
 pub struct Commits {
     /// The checkpoint's position, until the stream has reached it.
     unconfirmed: Option<StreamPosition>,
+    /// The checkpoint's witness, until the stream has shown it.
+    unseen: Option<Commit>,
+    /// What the stream shows in place of the last of `changes`, on its way to the checkpoint.
+    last_sent_again: Option<Commit>,
+    /// Those that changed a mapped table.
+    changes: Sequence,
+    witnesses: Sequence,
+}
+
+struct Sequence {
     /// The last transaction up to the position that was last asked for.
     last: Option<Commit>,
-    /// What the stream shows in place of `last`, on its way to the checkpoint.
-    last_sent_again: Option<Commit>,
     /// The transactions that follow `last`. They are those of the batches that have not been taken.
     later: VecDeque<Commit>,
 }
 
 impl Commits {
-    /// Takes the position at which the stream starts, the checkpoint's position, and the checkpoint's last transaction.
-    pub fn new(start: Lsn, checkpoint: StreamPosition, last: Option<Commit>) -> Commits {
-        // A transaction before the slot's position was confirmed to this very log, so it need not be sent again.
-        let last_sent_again = last.filter(|commit| commit.lsn < start);
-        Commits { unconfirmed: Some(checkpoint), last, last_sent_again, later: VecDeque::new() }
+    /// Takes the position at which the stream starts, and the checkpoint's position, last transaction and witness.
+    pub fn new(
+        start: Lsn,
+        checkpoint: StreamPosition,
+        last: Option<Commit>,
+        witness: Option<Commit>,
+    ) -> Commits {
+        Commits {
+            unconfirmed: Some(checkpoint),
+            unseen: witness,
+            // A transaction before the slot's position is also before the witness, so it need not be sent again.
+            last_sent_again: last.filter(|commit| commit.lsn < start),
+            changes: Sequence { last, later: VecDeque::new() },
+            witnesses: Sequence { last: witness, later: VecDeque::new() },
+        }
+    }
+
+    /// Takes each transaction as it begins.
+    pub fn begin(&mut self, commit: Commit) {
+        self.unseen.take_if(|witness| *witness == commit);
+        self.witnesses.push(commit);
     }
 
     /// Takes each position of the stream before it goes into a batch, and the transaction of the change there, if any.
@@ -83,21 +85,62 @@ impl Commits {
             if position < checkpoint {
                 return Ok(());
             }
-            ensure!(self.last_sent_again == self.last, LOG_DIFFERS);
+            ensure!(self.unseen.is_none() && self.last_sent_again == self.changes.last, LOG_DIFFERS);
             self.unconfirmed = None;
         }
-        if commit != self.later.back().copied().or(self.last) {
-            self.later.extend(commit);
-        }
+        commit.into_iter().for_each(|commit| self.changes.push(commit));
         Ok(())
     }
 
     /// Returns the last transaction that has a change up to `end`, which never falls from one call to the next.
     pub fn last_until(&mut self, end: StreamPosition) -> Option<Commit> {
+        self.changes.last_until(end)
+    }
+
+    /// The same for the witness. There is none until the stream has led to the checkpoint.
+    pub fn witness_until(&mut self, end: StreamPosition) -> Option<Commit> {
+        self.unconfirmed.is_none().then(|| self.witnesses.last_until(end)).flatten()
+    }
+}
+
+impl Sequence {
+    fn push(&mut self, commit: Commit) {
+        if self.later.back().or(self.last.as_ref()).is_none_or(|last| last.lsn < commit.lsn) {
+            self.later.push_back(commit);
+        }
+    }
+
+    fn last_until(&mut self, end: StreamPosition) -> Option<Commit> {
         while self.later.front().is_some_and(|commit| StreamPosition::at(commit.lsn) < end) {
             self.last = self.later.pop_front();
         }
         self.last
+    }
+}
+
+/// Decides when to commit an empty transaction, so that the slot can pass all that comes before it.
+#[derive(Default)]
+pub struct Heartbeat {
+    /// The id of the one that has been committed, until the stream shows it.
+    pub awaited: Option<u32>,
+    /// Where it ended, if the stream has shown no transaction since.
+    end: Option<Lsn>,
+    reached: Lsn,
+}
+
+impl Heartbeat {
+    /// Takes each position between two transactions, and the transaction that ends there, if any.
+    pub fn note(&mut self, position: Lsn, ended: Option<Commit>) {
+        self.reached = self.reached.max(position);
+        if let Some(commit) = ended {
+            self.end = self.awaited.take_if(|xid| *xid == commit.xid).map(|_| position);
+        }
+    }
+
+    /// How many bytes of the log have come since the last heartbeat, unless the next is on its way. Any transaction of the stream
+    /// counts as many, since the slot would keep all of it.
+    pub fn bytes_held_back(&self) -> u64 {
+        if self.awaited.is_some() { 0 } else { self.end.map_or(u64::MAX, |end| self.reached - end) }
     }
 }
 
@@ -111,7 +154,7 @@ mod tests {
 
     /// Whether a stream from `start` may pass a checkpoint at 300, whose last transaction is at 200.
     fn passes(start: Lsn, transactions: &[(Lsn, i64)]) -> bool {
-        let mut commits = Commits::new(start, StreamPosition::at(300), commit(200, 2));
+        let mut commits = Commits::new(start, StreamPosition::at(300), commit(200, 2), None);
         let mut note = |&(lsn, time)| commits.note(StreamPosition { lsn, changes: 1 }, commit(lsn, time));
         transactions.iter().all(|it| note(it).is_ok()) && commits.note(StreamPosition::at(900), None).is_ok()
     }
@@ -131,31 +174,36 @@ mod tests {
     }
 
     #[test]
-    fn a_slot_beyond_a_fork_that_precedes_the_checkpoint_is_refused() {
-        let log = |ends: &[Lsn], started_at: &str, recovered_to| Lineage {
-            timeline_ends: ends.into(),
-            started_at: started_at.into(),
-            recovered_to,
+    fn a_stream_must_show_the_witness_although_it_changed_nothing() {
+        let witness_after = |shown: &[(Lsn, i64)]| {
+            let mut commits = Commits::new(210, StreamPosition::at(300), commit(200, 2), commit(250, 3));
+            shown.iter().for_each(|&(lsn, time)| commits.begin(commit(lsn, time).unwrap()));
+            assert_eq!(commits.witness_until(StreamPosition::at(300)), None);
+            commits.note(StreamPosition::at(900), None).ok()?;
+            commits.witness_until(StreamPosition::at(500))
         };
-        let followed = log(&[100], "then", Some(100));
-        for (now, last_good_slot) in [
-            (followed.clone(), 300),
-            (log(&[100], "now", None), 300),
-            (log(&[100], "now", Some(300)), 300),
-            (log(&[100, 400], "now", Some(400)), 300),
-            (log(&[100, 200], "now", None), 200),
-            (log(&[100], "now", Some(200)), 200),
-            (log(&[150], "now", None), 100),
-            (log(&[], "now", None), 100),
-        ] {
-            let passes = |slot| now.check(&followed, 300, slot).is_ok();
-            assert_eq!((0..=300).rfind(|&slot| passes(slot)), Some(last_good_slot), "{now:?}");
-        }
+        assert_eq!(witness_after(&[(220, 1), (250, 3)]), commit(250, 3));
+        assert_eq!(witness_after(&[(250, 3), (400, 4), (500, 5)]), commit(400, 4));
+        assert_eq!(witness_after(&[(250, 9)]), None);
+        assert_eq!(witness_after(&[]), None);
+    }
+
+    #[test]
+    fn a_heartbeat_calls_for_no_other() {
+        let mut heartbeat = Heartbeat { awaited: Some(2), ..Heartbeat::default() };
+        heartbeat.note(100, commit(50, 1));
+        assert_eq!(heartbeat.bytes_held_back(), 0);
+        heartbeat.note(200, Some(Commit { lsn: 150, xid: 2, time: 2 }));
+        assert_eq!(heartbeat.bytes_held_back(), 0);
+        heartbeat.note(260, None);
+        assert_eq!(heartbeat.bytes_held_back(), 60);
+        heartbeat.note(300, commit(280, 3));
+        assert_eq!(heartbeat.bytes_held_back(), u64::MAX);
     }
 
     #[test]
     fn a_batch_names_a_transaction_only_if_it_has_one_of_its_changes() {
-        let mut commits = Commits::new(100, StreamPosition::at(100), None);
+        let mut commits = Commits::new(100, StreamPosition::at(100), None, None);
         let first_change = StreamPosition { lsn: 200, changes: 1 };
         commits.note(first_change, commit(200, 2)).unwrap();
         assert_eq!(commits.last_until(StreamPosition::at(200)), None);

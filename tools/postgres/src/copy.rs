@@ -53,9 +53,9 @@ pub async fn begin_copy(
 
 /// Makes Liana equal to a new snapshot, and returns the progress from which the stream continues. It follows [`begin_copy`].
 ///
-/// A snapshot ends with its connection, so an interrupted copy starts over.
+/// A snapshot ends with its connection, so an interrupted copy starts over. The progress is saved once the stream has given it a witness.
 pub async fn copy(
-    postgres: &mut Postgres,
+    (postgres, other_session): (&mut Postgres, &mut Postgres),
     target: &Target<'_>,
     checkpoints: &mut CheckpointStore,
     mapping: &Mapping,
@@ -72,6 +72,8 @@ pub async fn copy(
     let copy_id: u64 = rand::random();
     let temporary_slot = format!("liana_copy_{copy_id:x}");
     let start = StreamPosition::at(postgres.create_slot_and_begin_snapshot(&temporary_slot)?);
+    // The stream then has a witness at once, however long the log grows during the copy.
+    other_session.mark_log()?;
     postgres.lock_tables(target.schema)?;
     let fingerprints = target.schema.fingerprints();
     let origins = postgres.read_origins(name, target.schema)?;
@@ -95,18 +97,16 @@ pub async fn copy(
     }
     postgres.keep_slot(&temporary_slot, name)?;
 
-    let progress = Progress {
+    Ok(Progress {
         copy_id,
         fingerprints,
         origins,
         copied_at: start.lsn,
         last_commit: None,
-        lineage: Some(postgres.read_lineage()?),
+        witness: None,
         saved: start,
         writing: start,
-    };
-    checkpoints.save_progress(&progress).await?;
-    Ok(progress)
+    })
 }
 
 async fn copy_table(postgres: &mut Postgres, projection: &Projection, writer: &mut Writer<'_>) -> Result<()> {

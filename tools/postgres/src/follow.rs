@@ -6,10 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use liana_client::Client;
-use pg_walstream::format_lsn;
 
 use crate::changes::Lsn;
-use crate::continuity::{LOG_DIFFERS, Lineage};
+use crate::continuity::LOG_DIFFERS;
 use crate::copy::{Reason, begin_copy, copy};
 use crate::lag::LagMeter;
 use crate::mapping::Mapping;
@@ -165,8 +164,6 @@ impl Migration {
             "the migration '{name}' has been finished. To overwrite the later writes to Liana with PostgreSQL's rows, \
              run again with --copy-again"
         );
-        let lineage = replication.read_lineage()?;
-        check_lineage(&lineage, checkpoint.as_ref().filter(|_| !attempts.must_copy_again), slot.as_ref())?;
         let mut stand_in = self.end_deadlock(&mut sql, checkpoint.as_ref(), attempts).await?;
         let may_deadlock = stand_in.is_none() && slot.is_some() && sql.may_be_standby()?;
         sql.limit_lock_waits(may_deadlock)?;
@@ -178,8 +175,7 @@ impl Migration {
         let (start, progress) = match self.find_start(&mut sql, &schema, checkpoint, slot, attempts)? {
             Start::Stream(start, progress) => {
                 drop(stand_in);
-                // This is saved only once the stream has shown that this log leads to the checkpoint.
-                (start, Progress { lineage: Some(lineage), ..progress })
+                (start, progress)
             }
             Start::Copy(reason) => {
                 begin_copy(&mut replication, &target, &mut checkpoints, name, &reason).await?;
@@ -189,7 +185,7 @@ impl Migration {
                 attempts.stand_in = stand_in.or(attempts.stand_in.take());
                 replication.limit_lock_waits(false)?;
                 let progress = copy(
-                    &mut replication,
+                    (&mut replication, &mut sql),
                     &target,
                     &mut checkpoints,
                     &self.mapping,
@@ -207,7 +203,6 @@ impl Migration {
         replication.enable_failover(name)?;
         let catalog = Postgres::connect(&self.server)?;
         let stream = replication.start_stream(name, name, start)?;
-        println!("Following PostgreSQL from {}", format_lsn(progress.saved.lsn));
         let lag = Arc::new(Mutex::new(LagMeter::new(progress.saved.lsn, Instant::now())));
         let monitor = Monitor {
             postgres: sql,
@@ -244,16 +239,6 @@ fn guard_writes(server: &Server, mapping: &Mapping, ended: &mpsc::Receiver<Infal
     Postgres::connect(server).map_or(Ok(()), |mut postgres| postgres.unpublish_refusing_tables(mapping))
 }
 
-/// Checks that the slot was not made after the log had left the one that the checkpoint describes.
-fn check_lineage(lineage: &Lineage, checkpoint: Option<&Checkpoint>, slot: Option<&Slot>) -> Result<()> {
-    match (checkpoint, slot) {
-        (Some(Checkpoint::Following(Progress { lineage: Some(followed), writing, .. })), Some(slot)) => {
-            lineage.check(followed, writing.lsn, slot.confirmed)
-        }
-        _ => Ok(()),
-    }
-}
-
 /// Checks that the slot can still send every change after the checkpoint.
 pub fn check_slot(
     postgres: &mut Postgres,
@@ -269,6 +254,7 @@ pub fn check_slot(
         }
         Some(slot) => {
             ensure!(slot.confirmed >= progress.copied_at, LOG_DIFFERS);
+            ensure!(progress.witness.is_none_or(|witness| slot.confirmed <= witness.lsn), LOG_DIFFERS);
             ensure!(progress.writing.lsn <= postgres.current_lsn()?, LOG_DIFFERS);
             return Ok(slot);
         }

@@ -7,13 +7,14 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use pg_walstream::format_lsn;
 use tokio::sync::Notify;
 use tokio::task::block_in_place;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::batch::{Batch, Batcher};
 use crate::changes::{Decoder, Lsn};
-use crate::continuity::Commits;
+use crate::continuity::{Commits, Heartbeat};
 use crate::lag::LagMeter;
 use crate::origin::Origin;
 use crate::projection::{Key, Projection};
@@ -24,6 +25,9 @@ use crate::target::{CheckpointStore, Freshness, Progress, Step, Target, Writer};
 /// How often the position is confirmed, which also tells PostgreSQL that this process is alive. While no mapped table
 /// changes, the checkpoint follows the log at the same pace.
 const CONFIRM_INTERVAL: Duration = Duration::from_millis(250);
+/// PostgreSQL follows each commit with a few records of its own. They get no heartbeat, so that an idle server stays idle, unless
+/// they could be a commit that waits for this command.
+const IDLE_BYTES: u64 = 4096;
 /// Begins the failure with which the stream leaves a commit unconfirmed.
 pub const UNIQUENESS_CHANGED: &str = "what kept the ids of";
 
@@ -35,7 +39,8 @@ pub struct Replicator<'r> {
     commits: RefCell<Commits>,
     has_changes: Notify,
     has_room: Notify,
-    /// The saved position of the last checkpoint that this stream has led to. No later position is ever confirmed.
+    can_confirm: Notify,
+    /// What the last checkpoint that this stream has led to has saved, up to its witness. No later position is ever confirmed.
     checkpointed: Cell<Lsn>,
 }
 
@@ -46,9 +51,15 @@ impl<'r> Replicator<'r> {
             target,
             lag,
             batcher: RefCell::new(Batcher::new(progress.saved, progress.writing)),
-            commits: RefCell::new(Commits::new(start, progress.writing, progress.last_commit)),
+            commits: RefCell::new(Commits::new(
+                start,
+                progress.writing,
+                progress.last_commit,
+                progress.witness,
+            )),
             has_changes: Notify::new(),
             has_room: Notify::new(),
+            can_confirm: Notify::new(),
             checkpointed: Cell::new(start),
         }
     }
@@ -62,6 +73,7 @@ impl<'r> Replicator<'r> {
         origins: &[Origin],
     ) -> Result<Infallible> {
         let mut decoder = Decoder::new(self.target.schema);
+        let mut heartbeat = Heartbeat::default();
         let mut confirm_timer = interval(CONFIRM_INTERVAL);
         confirm_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -71,11 +83,17 @@ impl<'r> Replicator<'r> {
             let event = tokio::select! {
                 event = stream.next(), if !is_full => event?,
                 () = self.has_room.notified(), if is_full => continue,
-                _ = confirm_timer.tick() => {
+                () = self.can_confirm.notified() => {
                     stream.confirm(self.checkpointed.get(), !is_full).await?;
                     continue;
                 }
+                _ = confirm_timer.tick() => {
+                    stream.confirm(self.checkpointed.get(), !is_full).await?;
+                    block_in_place(|| self.beat_if_due(&mut heartbeat, &mut catalog))?;
+                    continue;
+                }
             };
+            let (open, was_awaited) = (decoder.commit, heartbeat.awaited.is_some());
             let changes = match event {
                 Event::Message(message) => {
                     let changes = decoder.decode(&message)?;
@@ -91,14 +109,29 @@ impl<'r> Replicator<'r> {
                 Event::Keepalive(lsn) => Vec::from_iter(decoder.keepalive(lsn)),
             };
             let mut batcher = self.batcher.borrow_mut();
+            if let (None, Some(begun)) = (open, decoder.commit) {
+                self.commits.borrow_mut().begin(begun);
+            }
             for (position, change) in changes {
+                if decoder.commit.is_none() {
+                    heartbeat.note(position.lsn, open);
+                }
                 self.commits.borrow_mut().note(position, decoder.commit)?;
                 batcher.push(position, change);
             }
-            if batcher.has_changes() {
+            if batcher.has_changes() || (was_awaited && heartbeat.awaited.is_none()) {
                 self.has_changes.notify_one();
             }
         }
+    }
+
+    /// A stream that has changes waiting needs no heartbeat yet, and should not wait for its sync.
+    fn beat_if_due(&self, heartbeat: &mut Heartbeat, postgres: &mut Postgres) -> Result<()> {
+        let bytes = if self.batcher.borrow().has_changes() { 0 } else { heartbeat.bytes_held_back() };
+        if bytes > IDLE_BYTES || (bytes > 0 && postgres.may_be_standby()?) {
+            heartbeat.awaited = Some(postgres.commit_message()?.1);
+        }
+        Ok(())
     }
 
     /// Takes each batch, records it in the checkpoint, and writes it.
@@ -107,7 +140,7 @@ impl<'r> Replicator<'r> {
         mut checkpoints: CheckpointStore,
         mut progress: Progress,
     ) -> Result<Infallible> {
-        let mut saved = progress.saved;
+        let (mut saved, mut has_saved) = (progress.saved, false);
         loop {
             let Some(batch) = self.batcher.borrow_mut().take() else {
                 self.await_changes().await;
@@ -115,18 +148,28 @@ impl<'r> Replicator<'r> {
             };
             self.has_room.notify_one();
             let has_changes = batch.changes > 0;
+            let Some(witness) = self.commits.borrow_mut().witness_until(batch.end) else {
+                assert!(!has_changes, "a change came without its transaction, or before the checkpoint");
+                self.await_changes().await;
+                continue;
+            };
             if !has_changes {
                 saved = batch.end;
                 self.note_saved(&batch);
             }
             // A batch that is repeated needs a new version too, from which its fence's numbers come.
-            if has_changes || (saved, batch.end) != (progress.saved, progress.writing) {
+            if has_changes || !has_saved || (saved, batch.end) != (progress.saved, progress.writing) {
                 assert!(batch.end >= progress.writing, "a batch ends before one that was already sent");
                 progress.saved = saved;
                 progress.writing = batch.end;
                 progress.last_commit = self.commits.borrow_mut().last_until(batch.end);
+                progress.witness = Some(witness);
                 checkpoints.save_progress(&progress).await?;
-                self.checkpointed.set(saved.lsn);
+                self.checkpointed.set(saved.lsn.min(witness.lsn));
+                self.can_confirm.notify_one();
+                if !std::mem::replace(&mut has_saved, true) {
+                    println!("Following PostgreSQL from {}", format_lsn(saved.lsn));
+                }
             }
             if has_changes {
                 let once = format!("{:x}-{:x}-{:x}", progress.copy_id, batch.end.lsn, batch.end.changes);

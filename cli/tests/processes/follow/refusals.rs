@@ -92,8 +92,9 @@ fn it_does_not_continue_over_a_gap() {
     migration.follow("").stop(Signal::KILL);
     env.run(&format!("backup --connect {} backup", env.address()));
     let mut follow = migration.follow("");
-    migration.commit("INSERT INTO users (karma) VALUES (1)");
+    migration.sql("INSERT INTO users (karma) VALUES (1)");
     let lsn = migration.sql("SELECT pg_current_wal_flush_lsn()");
+    migration.run("--wait");
     let is_confirmed = format!("SELECT confirmed_flush_lsn >= '{lsn}' FROM pg_replication_slots");
     eventually("the insert is confirmed", || migration.sql(&is_confirmed) == "t");
     follow.stop(Signal::KILL);

@@ -95,10 +95,8 @@ fn a_slot_that_is_made_anew_after_a_promotion_or_a_restore_stops_it() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_slot_that_is_made_anew_between_a_restore_and_a_restart_stops_it() {
-    let outcome = follow_with_new_slot("true", |migration| migration.postgres.crash_and_restart());
-    assert!(outcome.is_ok(), "the defect: it follows a slot that has skipped an update");
+    assert_eq!(follow_with_new_slot("true", |migration| migration.postgres.crash_and_restart()), Ok(()));
 }
 
 #[test]
@@ -264,4 +262,32 @@ fn a_postgresql_that_goes_back_to_before_the_last_copy_stops_it() {
     migration.postgres.crash_and_run("rm -r data && mv snapshot data");
     migration.sql("CREATE TABLE other AS SELECT generate_series(1, 100000)");
     migration.assert_fails_with("--wait", "PostgreSQL's log is not the one that was followed");
+}
+
+/// The slot stays behind the end of the log, and a clean shutdown waits for each stream to confirm all of it.
+#[test]
+fn a_postgresql_that_restarts_twice_without_a_loss_is_followed_on_and_then_left_idle() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut migration = Migration::new(&env);
+    let mut follow = migration.follow("");
+    migration.commit("INSERT INTO users (karma) VALUES (1)");
+    let lsn = migration
+        .sql("CREATE TABLE other AS SELECT generate_series(1, 20000); SELECT pg_current_wal_insert_lsn()");
+    let has_passed = format!("SELECT confirmed_flush_lsn >= '{lsn}' FROM pg_replication_slots");
+    eventually("the slot passes another table's rows", || migration.sql(&has_passed) == "t");
+    migration.postgres.shut_down();
+    follow.stop(Signal::KILL);
+    (0..2).for_each(|_| migration.postgres.crash_and_restart());
+
+    let follow = migration.follow("");
+    migration.commit("UPDATE users SET karma = 2");
+    migration.assert_same_data();
+    assert!(!follow.output().contains("copy again"), "{}", follow.output());
+    let next_transaction = || migration.sql("SELECT txid_snapshot_xmax(txid_current_snapshot())");
+    eventually("no heartbeat follows another", || {
+        let before = next_transaction();
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        next_transaction() == before
+    });
 }

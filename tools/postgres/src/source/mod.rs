@@ -25,7 +25,7 @@ pub use stand_in::StandIn;
 pub use stream::{ChangeStream, Event};
 
 /// What a session needs, whatever the defaults of the server, the database and the user are.
-const SESSION_SETTINGS: [(&str, &str); 13] = [
+const SESSION_SETTINGS: [(&str, &str); 14] = [
     // These fix the text of values.
     ("TimeZone", "UTC"),
     ("DateStyle", "ISO"),
@@ -43,6 +43,8 @@ const SESSION_SETTINGS: [(&str, &str); 13] = [
     // A serializable query may wait for other transactions, or fail because of them.
     ("default_transaction_isolation", "read committed"),
     ("synchronous_commit", "local"),
+    // By default, each look-up of a page of keys would scan a table of up to some 200,000 rows.
+    ("random_page_cost", "1"),
 ];
 
 /// A connection to PostgreSQL's primary.

@@ -1,12 +1,11 @@
 //! The replication slot, which has the mapping's name. That name needs no escaping.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use pg_walstream::parse_lsn;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Postgres;
 use crate::changes::Lsn;
-use crate::continuity::Lineage;
 use crate::retry::Temporary;
 
 /// What PostgreSQL knows of a replication slot.
@@ -127,25 +126,6 @@ impl Postgres {
         Ok(time)
     }
 
-    /// This needs a connection for replication.
-    pub fn read_lineage(&mut self) -> Result<Lineage> {
-        let [_, timeline] = self.query_one("IDENTIFY_SYSTEM")?;
-        let mut timeline_ends = Vec::new();
-        if timeline != "1" {
-            let [_, history] = self.query_one(&format!("TIMELINE_HISTORY {timeline}"))?;
-            for line in
-                history.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'))
-            {
-                let end =
-                    line.split_whitespace().nth(1).context("PostgreSQL's timeline history is damaged")?;
-                timeline_ends.push(parse_lsn(end)?);
-            }
-        }
-        let [replayed] = self.query_one("SELECT pg_last_wal_replay_lsn()")?;
-        let recovered_to = (!replayed.is_empty()).then(|| parse_lsn(&replayed)).transpose()?;
-        Ok(Lineage { timeline_ends, started_at: self.start_time()?, recovered_to })
-    }
-
     /// The end of the log on disk.
     pub fn current_lsn(&mut self) -> Result<Lsn> {
         let [lsn] = self.query_one("SELECT pg_current_wal_flush_lsn()")?;
@@ -156,8 +136,15 @@ impl Postgres {
     ///
     /// It commits an empty message, which also flushes the transactions that committed asynchronously.
     pub fn mark_log(&mut self) -> Result<Lsn> {
-        let [lsn] = self.query_one("SELECT pg_logical_emit_message(true, 'liana', '')")?;
-        Ok(parse_lsn(&lsn)?)
+        Ok(self.commit_message()?.0)
+    }
+
+    /// Commits an empty message, and returns its position and its transaction's id.
+    pub fn commit_message(&mut self) -> Result<(Lsn, u32)> {
+        let [lsn, xid] = self.query_one(
+            "SELECT pg_logical_emit_message(true, 'liana', ''), txid_current() % (1::bigint << 32)",
+        )?;
+        Ok((parse_lsn(&lsn)?, xid.parse()?))
     }
 }
 

@@ -40,9 +40,13 @@ impl Postgres {
             ("wal_sender_timeout", &self.timeout.as_millis().to_string()),
         ])?;
         let (slot, publication) = (slot.to_owned(), publication.to_owned());
+        // The stream must show each heartbeat. Before version 15, it shows every transaction anyway.
+        let [needs_messages] =
+            self.query_one("SELECT current_setting('server_version_num')::int >= 150000")?;
         self.run(move |connection| {
-            let options =
-                [("proto_version", &*PROTOCOL_VERSION.to_string()), ("publication_names", &publication)];
+            let version = PROTOCOL_VERSION.to_string();
+            let mut options = vec![("proto_version", &*version), ("publication_names", &publication)];
+            options.extend((needs_messages == "t").then_some(("messages", "true")));
             connection.start_replication(&slot, start, &options)
         })?;
         Ok(ChangeStream {

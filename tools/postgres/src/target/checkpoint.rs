@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::changes::{Lsn, StreamPosition};
-use crate::continuity::{Commit, Lineage};
+use crate::continuity::Commit;
 use crate::origin::Origin;
 use crate::retry::Temporary;
 
@@ -49,9 +49,9 @@ pub struct Progress {
     /// The last transaction that changed a mapped table, up to `writing`.
     #[serde(default)]
     pub last_commit: Option<Commit>,
-    /// Of the log that these positions are in. An earlier release did not record that.
+    /// The last transaction of any kind up to `writing`, which the slot never passes. An earlier release did not record that.
     #[serde(default)]
-    pub lineage: Option<Lineage>,
+    pub witness: Option<Commit>,
     /// Liana has saved every change up to this position.
     pub saved: StreamPosition,
     /// No change after this position has been sent to Liana.

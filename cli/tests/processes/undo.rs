@@ -309,58 +309,71 @@ fn no_ttl_is_put_back_whose_purge_would_delete_a_link_that_a_later_nx_has_found(
     }
 }
 
-/// Returns the report, and the objects' data.
-fn link_just_before_ttl_is_put_back() -> (String, [String; 6]) {
+#[test]
+fn an_object_that_is_linked_just_before_its_ttl_is_put_back_is_left_alone() {
     let env = TestEnv::new();
     let _server = env.serve("");
     let mut db = Client::connect(&env.address());
     db.call::<()>("LINK.DEFINE fans INVERSE likes");
     let _backup = start_backup(&env, "");
-    let ids @ [added_here, added_elsewhere, found_here, found_elsewhere, untouched, updated] =
-        [1, 2, 3, 4, 5, 6];
+    let ids @ [
+        added_here,
+        added_elsewhere,
+        found_here,
+        found_elsewhere,
+        found_as_fan,
+        found_in_block,
+        untouched,
+        updated,
+    ] = [1, 2, 3, 4, 5, 6, 7, 8];
     let mut shard_of = |id: u64| db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {id}")).0;
     let likes = ids.map(|id| {
-        let is_ordered_here = ![added_elsewhere, found_elsewhere].contains(&id);
+        let is_ordered_here = ![added_elsewhere, found_elsewhere, found_as_fan, found_in_block].contains(&id);
         let mut fans =
             (100..).filter(|&fan| (Topology::ordering_id_first(id, fan).0 == id) == is_ordered_here);
-        format!("LINK.ADD {} likes {id} NX", fans.find(|&fan| shard_of(fan) != shard_of(id)).unwrap())
+        match fans.find(|&fan| shard_of(fan) != shard_of(id)).unwrap() {
+            fan if id == found_as_fan => format!("LINK.ADD {id} fans {fan} NX"),
+            fan => format!("LINK.ADD {fan} likes {id} NX"),
+        }
     });
     let like = |id: u64| likes[id as usize - 1].clone();
     db.write_all(ids.map(|id| format!("OBJ.PUT {id} story draft TTL 3600000")));
-    db.write_all([found_here, found_elsewhere, untouched].map(like));
+    db.write_all((found_here..=untouched).map(like));
     let from = now();
     db.write_all((1..updated).map(|id| format!("OBJ.PUT {id} story kept")));
     db.write(&format!("OBJ.UPDATE {updated} bad"));
     let to = now();
     await_covered(&env, "place", to);
 
-    let mut later = Some([added_here, added_elsewhere, found_here, found_elsewhere].map(like));
+    let block = [like(found_in_block), "OBJ.PUT 9 note x ISOLATED".into()];
+    let mut later = Some((Vec::from_iter((added_here..found_in_block).map(like)), block));
     // The object whose deadline stays gets a link before every attempt.
     let race = move |commands: String| {
         if commands.contains("WATCHED") {
-            db.write_all(later.take().into_iter().flatten().chain([format!("LINK.ADD 10 likes {updated}")]));
+            if let Some((adds, block)) = later.take() {
+                db.write_all(adds);
+                db.block::<redis::Value>(&block).unwrap();
+            }
+            db.write(&format!("LINK.ADD 10 likes {updated}"));
         }
         commands
     };
     let report = env.run(&undo(from, to, &editing_proxy(env.address(), race, |replies| replies)));
+    let listed =
+        |how| Vec::from_iter(ids.into_iter().filter(|id| report.contains(&format!("{how}: object {id}\n"))));
+    assert_eq!(
+        [listed("left alone"), listed("written meanwhile")],
+        [Vec::from_iter(1..untouched), vec![]],
+        "{report}"
+    );
     let mut db = Client::connect(&env.address());
-    (report, ids.map(|id| db.data(format!("{id} FRESH")).unwrap()))
-}
-
-#[test]
-fn an_object_that_is_linked_just_before_its_ttl_is_put_back_is_left_alone() {
-    let (report, data) = link_just_before_ttl_is_put_back();
-    let listed = |how| Vec::from_iter((1..=6).filter(|id| report.contains(&format!("{how}: object {id}\n"))));
-    // An add that finds its link on another shard leaves no trace on the object's.
-    assert_eq!([listed("left alone"), listed("written meanwhile")], [vec![1, 2, 3], vec![4]], "{report}");
-    assert_eq!(data, ["kept", "kept", "kept", "draft", "draft", "draft"]);
-}
-
-#[test]
-#[ignore = "a known issue"]
-fn so_is_one_whose_link_an_add_with_nx_finds_on_another_shard() {
-    let (report, data) = link_just_before_ttl_is_put_back();
-    assert_eq!(data[3], "kept", "the defect: {report}");
+    for id in ids {
+        assert_eq!(
+            db.data(format!("{id} FRESH")).unwrap(),
+            if id < untouched { "kept" } else { "draft" },
+            "{id}"
+        );
+    }
 }
 
 #[test]

@@ -80,7 +80,7 @@ impl Applier<'_> {
         Ok((!is_watched).then_some(Outcome::Conflict(0)))
     }
 
-    fn watches_lists(&self) -> bool {
+    pub fn watches_lists(&self) -> bool {
         self.applied.format >= Format::BOUNDED
     }
 

@@ -111,7 +111,7 @@ impl Applier<'_> {
     /// Answers an add with `NX` that has found its link.
     fn keep_link(
         &mut self,
-        link @ (id1, kind, _): LinkId,
+        link @ (id1, kind, id2): LinkId,
         inverse_shard: Option<ShardId>,
         once: Option<Digest>,
     ) -> Result<CommandResult> {
@@ -123,7 +123,11 @@ impl Applier<'_> {
         }
         let (list, is_named_here) = (Key::list(id1, kind.id), self.is_local(id1));
         let version = if is_named_here { self.list_version(list)? } else { 0 };
-        let request = (!is_named_here).then_some(VersionRequest::Version { list, once });
+        // Either request tells the other shard whose lists the add counts on.
+        let request = match is_named_here {
+            true => self.watches_lists().then_some(VersionRequest::Kept(id2)),
+            false => Some(VersionRequest::Version { list, once }),
+        };
         Ok(self.leave_link((0, version), inverse_shard, request))
     }
 

@@ -59,7 +59,7 @@ use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use liana_model::isolation::Step;
 use liana_model::origin::Origin;
-use liana_model::{ShardId, Version};
+use liana_model::{Key, ShardId, Version};
 
 use super::StateMachine;
 use super::applier::Applier;
@@ -333,11 +333,19 @@ impl Applier<'_> {
     /// asks for one. It does when the list that the client named is on this shard, because the client's reply carries
     /// that list's version. The version also says whether a link was [found](VersionRequest::FOUND) here.
     pub fn apply_inverse_write(&mut self, write: InverseWrite) -> Result<Option<Version>> {
+        match write.version_request {
+            Some(VersionRequest::Kept(id) | VersionRequest::Version { list: Key { id, .. }, .. })
+                if write.assignments.is_empty() =>
+            {
+                self.end_watch_of_lists(id)
+            }
+            _ => {}
+        }
         let (has_removed, version) = self.assign_links(write.assignments)?;
         let result = u64::from(has_removed && !self.applied.has_old_rules());
         let answer = |FirstAttempt { result, version }| version | (result.min(1) * VersionRequest::FOUND);
         let (once, version) = match write.version_request {
-            None => return Ok(None),
+            None | Some(VersionRequest::Kept(_)) => return Ok(None),
             Some(VersionRequest::Retry(digest)) => return Ok(self.find_once_key(digest)?.map(answer)),
             // A first attempt from before the upgrade has not asked.
             Some(VersionRequest::RetryFound(digest)) => {

@@ -143,6 +143,9 @@ pub enum VersionRequest {
     Found(Option<Digest>),
     /// The retry of such a delete.
     RetryFound(Digest),
+    /// The list that the client named is on the source shard, where an add with `NX` has found its link to this id. It needs no
+    /// answer, but ends an undo's watch of that id's lists. It is new in format 14.
+    Kept(Id),
 }
 
 impl VersionRequest {
@@ -150,13 +153,18 @@ impl VersionRequest {
     /// write has removed a link there. No version is so high.
     pub const FOUND: u64 = 1 << 63;
 
-    /// Completes the source's receipt with the destination's answer.
-    pub fn complete(&self, receipt: Receipt, answer: u64) -> Receipt {
+    /// Completes the source's receipt with the destination's answer. Returns `None` if it needs one, and that is unknown.
+    pub fn complete(&self, receipt: Receipt, answer: Option<u64>) -> Option<Receipt> {
         let version = match self {
-            VersionRequest::Version { .. } | VersionRequest::Retry(_) => answer & !VersionRequest::FOUND,
+            VersionRequest::Version { .. } | VersionRequest::Retry(_) => answer? & !VersionRequest::FOUND,
             VersionRequest::Found(_) | VersionRequest::RetryFound(_) => receipt.version,
+            VersionRequest::Kept(_) => return Some(receipt),
         };
-        Receipt { result: receipt.result | u64::from(answer >= VersionRequest::FOUND), version, ..receipt }
+        Some(Receipt {
+            result: receipt.result | u64::from(answer? >= VersionRequest::FOUND),
+            version,
+            ..receipt
+        })
     }
 }
 

@@ -120,6 +120,10 @@ impl Applier<'_> {
 
     /// The result is 1 if a link has been removed, since a recovery may have left it on this side alone.
     fn make_inverse(&mut self, sides: LinkSides) -> Result<(u64, Version)> {
+        // An add with `NX` that has found its link has no assignment.
+        if sides.assignments.is_empty() {
+            sides.lists.iter().for_each(|list| self.end_watch_of_lists(list.id));
+        }
         let has_removed = self.assign_links(sides.assignments)?.0;
         self.rows.make_room()?;
         Ok((has_removed.into(), sides.named.map_or(Ok(0), |list| self.list_version(list))?))

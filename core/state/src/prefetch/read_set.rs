@@ -237,7 +237,7 @@ impl ReadSet<'_> {
         match &write.version_request {
             Some(VersionRequest::Version { list, .. }) => self.add_item(*list),
             Some(VersionRequest::Retry(digest) | VersionRequest::RetryFound(digest)) => self.add_once(digest),
-            Some(VersionRequest::Found(_)) => {}
+            Some(VersionRequest::Found(_) | VersionRequest::Kept(_)) => {}
             None => {}
         }
     }

@@ -140,7 +140,7 @@ fn a_delete_that_finds_its_link_only_on_the_destination_answers_1_and_so_does_it
                 pending.write.version_request.clone().expect("only the destination can find the link");
             let Shard { state, topology, batch, .. } = &mut story.destination;
             let answer = state.applier(topology, batch, &mut Vec::new()).apply_inverse_write(pending.write);
-            let receipt = request.complete(pending.receipt, answer.unwrap().unwrap());
+            let receipt = request.complete(pending.receipt, answer.unwrap()).unwrap();
             (receipt.result, receipt.version)
         };
         let first = delete(1);

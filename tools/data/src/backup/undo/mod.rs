@@ -239,6 +239,11 @@ impl Undo<'_> {
         let watched: Vec<_> =
             stream::iter(group).map(&watch).buffer_unordered(IN_FLIGHT).try_collect().await?;
         self.catch_up().await?;
+        // An isolated block may have reached an object's shard before the watch, and the shard that orders its link only while the
+        // first round drained the outboxes.
+        if group.iter().any(|item| item.0.is_object()) {
+            self.catch_up().await?;
+        }
 
         let room = Semaphore::new(BYTES_IN_FLIGHT);
         let write = async |(item, number)| {

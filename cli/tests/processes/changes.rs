@@ -126,6 +126,11 @@ fn a_change_is_not_appended_to_a_line_that_a_kill_has_left_in_a_lasting_pipe() {
     Client::connect(&env.address()).write("OBJ.PUT 7 user alice");
     let output = through_pipe(&format!(r#"printf '{{"op":"u","bef'; {run}"#));
     assert_eq!(events(&output).len(), 1, "{output}");
+
+    // Without a checkpoint, only the pipe can say that a run has come before.
+    let run = run.replace("--checkpoint at.json", "--from snapshot");
+    let output = through_pipe(&format!(r#"{run}; printf '{{"op":"r","bef'; {run}"#));
+    assert!(output.starts_with('{') && events(&output).len() == 2, "{output}");
 }
 
 #[test]

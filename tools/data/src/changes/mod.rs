@@ -17,10 +17,10 @@ mod event;
 mod feed;
 
 use std::cell::RefCell;
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::Write;
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -41,6 +41,7 @@ const PIECE_BYTES: usize = 16 << 10;
 /// In a region that is cut off, the other regions' shards merely look quiet, so this often the command finds out.
 const PROBE_EVERY: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const STICKY_BIT: u32 = 0o1000;
 
 /// The arguments of `liana changes`.
 #[derive(clap::Args)]
@@ -212,8 +213,12 @@ async fn wait_unless_fatal(error: anyhow::Error) -> Result<()> {
 /// Whether a kill may have cut the output's last line short. A change that was appended to that line would be lost with it.
 fn may_end_in_mid_line(stdout: &File, is_resumed: bool) -> std::io::Result<bool> {
     let metadata = stdout.metadata()?;
-    // A supervisor may keep one pipe or socket for every run, and nothing shows what was last written to it.
-    if !metadata.is_file() {
+    // A supervisor may keep one pipe or socket for every run, and nothing shows what was last written to it. So each run leaves a
+    // mark for the next in the mode, in a bit that means nothing there.
+    if metadata.file_type().is_fifo() || metadata.file_type().is_socket() {
+        let mark = || stdout.set_permissions(Permissions::from_mode(metadata.mode() | STICKY_BIT));
+        return Ok(metadata.mode() & STICKY_BIT != 0 || mark().is_err() || is_resumed);
+    } else if !metadata.is_file() {
         return Ok(is_resumed);
     }
     // A shell opens the file only for writing. If it cannot be read either, an empty line does less harm than a lost one.

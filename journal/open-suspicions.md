@@ -5,9 +5,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 ## Losses and wrong answers
 
 - `liana check --repair` deletes a link that the shard which was not recovered lacks. If that shard has had a loss that nothing shows, it deletes the last copy.
-- `liana changes` without `--checkpoint`, restarted into a lasting pipe, can join its first line to one that was cut short.
-- Two wrong clocks in turn once made a restore give a state that was 30 s too old.
-- Once, when all of `full/` had vanished, a continuous backup began again with no gap reported.
 
 ## Refusals and delays
 

@@ -20,3 +20,6 @@ A mark does not count if every complete backup that is left is later, since a bu
 
 **The first attempt** went by the first folder, complete or not. An independent test showed a false alarm beside an older unfinished one, and that the loss of all full backups was not reported as a gap.
 `the_oldest_full_backup_may_be_deleted_by_other_means_and_the_loss_of_all_is_a_gap` has both.
+
+**A running backup** still said nothing if the marks went with the folders, as they would under a bucket's rule for old files. It took a new full backup, and the earlier times were gone. A process that was ready and finds no full backup now reports a gap.
+The test is `the_loss_of_all_full_backups_under_a_running_one_is_a_gap_even_if_their_marks_go_too`. One that starts in such a place cannot tell it from a place whose first full backup never ended.

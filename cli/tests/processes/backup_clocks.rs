@@ -205,3 +205,44 @@ fn a_clock_that_was_ahead_for_longer_than_its_leap_covers_no_time_since_the_leap
     drop(server);
     assert_eq!([Some(before), None].map(|it| restored(&env, it)), ["before", "ahead"]);
 }
+
+/// Both clocks take these errors in turn, and are then right. A restore of a wrong date would give the state of another time.
+fn assert_only_right_dates_are_covered(errors: &[i64]) {
+    let (env, _server, mut db) = set_up();
+    let backup = start_backup(&env, "");
+    let (mut dates, mut last, mut runs) = (Vec::new(), 0, 1);
+    for &error in [&[0], errors, &[0]].concat().iter() {
+        ["data", "place"].iter().for_each(|it| shift_clock(&env.path(it), error));
+        runs += usize::from(error < std::mem::replace(&mut last, error));
+        eventually("the gap has ended", || backup.output().matches("ready:").count() == runs);
+        await_segments(&env, 2);
+        db.write(&format!("OBJ.PUT 1 post {}", dates.len()));
+        dates.push(now().saturating_add_signed(error * 1_000_000));
+        await_segments(&env, 2);
+    }
+    stop(backup);
+
+    // Even the dates that were ahead have passed by now.
+    shift_clock(&env.path("place"), MONTH);
+    let verified = env.run("backup place --verify");
+    for (number, &date) in dates.iter().enumerate() {
+        let is_covered = covered(&verified).iter().any(|&(from, to)| (from..=to).contains(&&*rfc3339(date)));
+        assert_eq!(is_covered, [0, dates.len() - 1].contains(&number), "date {number}: {verified}");
+        assert!(!is_covered || restored(&env, Some(date)) == number.to_string());
+    }
+}
+
+#[test]
+fn a_clock_that_is_corrected_in_two_steps_covers_no_date_that_was_ahead() {
+    assert_only_right_dates_are_covered(&[HOUR, 2 * HOUR, HOUR / 2]);
+}
+
+#[test]
+fn a_clock_that_was_ahead_and_then_further_behind_covers_neither_date() {
+    assert_only_right_dates_are_covered(&[HOUR, -2 * HOUR]);
+}
+
+#[test]
+fn a_clock_that_falls_and_returns_in_two_steps_covers_no_date_that_was_behind() {
+    assert_only_right_dates_are_covered(&[-HOUR, -3 * HOUR, -2 * HOUR]);
+}

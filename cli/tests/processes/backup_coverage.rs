@@ -500,6 +500,23 @@ fn the_oldest_full_backup_may_be_deleted_by_other_means_and_the_loss_of_all_is_a
 }
 
 #[test]
+fn the_loss_of_all_full_backups_under_a_running_one_is_a_gap_even_if_their_marks_go_too() {
+    for keeps_marks in [true, false] {
+        let env = TestEnv::new();
+        let _server = env.serve("");
+        let backup = start_backup(&env, "");
+        kill_process(backup.pid(), Signal::STOP).unwrap();
+        if !keeps_marks {
+            fs::remove_file(outer_mark(&fulls(&env)[0])).unwrap();
+        }
+        fs::remove_dir_all(env.path("place/full")).unwrap();
+        kill_process(backup.pid(), Signal::CONT).unwrap();
+        eventually("it is ready again", || backup.output().matches("ready:").count() == 2);
+        assert!(stop(backup).contains("the backup has a gap"), "marks: {keeps_marks}");
+    }
+}
+
+#[test]
 fn of_single_backups_any_but_the_newest_may_be_deleted_by_other_means() {
     let env = TestEnv::new();
     let _server = env.serve("");

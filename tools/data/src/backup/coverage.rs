@@ -12,13 +12,10 @@ use anyhow::{Context, Result, anyhow, bail};
 
 use super::archive::{Damaged, Full, damaged};
 use super::inventory::{Findings, Inventory};
-use super::leaps;
+use super::leaps::{Run, SMALLEST_FALL};
 use super::place::{Store, is_outage};
 use super::segment::Header;
 use super::time::{Time, merged};
-
-/// A shard's time never falls by less than this. See [`liana_model::origin`].
-const SMALLEST_FALL: Duration = Duration::from_secs(10);
 
 pub struct Coverage {
     /// Oldest first.
@@ -107,7 +104,7 @@ impl Coverage {
         let (mut coverage, now) = (Coverage::of(inventory, Scope::All).await?, Time::now());
         let present = coverage.newest().map_or(now, |(_, last)| last.max(now));
         // By the last segment. A full backup that was taken after a leap shares that with the one that shows the leap.
-        let mut leaps = coverage.leaps_before_falls().await?;
+        let mut leaps = coverage.drop_times_around_falls().await?;
         for backup in &mut coverage.backups {
             let last_segment = backup.reach.ends.first().map(|end| end.checksum);
             for time in backup.reach.written.into_iter().chain([now]) {
@@ -120,20 +117,47 @@ impl Coverage {
         Ok(coverage)
     }
 
-    /// A clock that has fallen may have been ahead for any length of time. Returns the last right time, by the last segment.
-    async fn leaps_before_falls(&self) -> Result<HashMap<Option<u64>, Time>> {
-        let (mut leaps, mut searched) = (HashMap::new(), HashSet::new());
-        for backup in &self.backups {
+    /// A clock that has fallen may have been ahead for any length of time, or be behind from then on, and both in several steps. Drops
+    /// the times for which it was behind. Returns the last right time of each run that has ended ahead, by the last segment.
+    async fn drop_times_around_falls(&mut self) -> Result<HashMap<Option<u64>, Time>> {
+        let fall_after = |backup: &Backup| {
             let later = self.backups.iter().filter(|later| later.follows(backup));
-            let fall = later.map(|later| backup.reach.times.end().since(later.full.manifest.start())).max();
-            // The oldest backup of a run has all of its segments.
-            if let Some((fall, end)) = fall.filter(|fall| !fall.is_zero()).zip(backup.reach.ends.first())
-                && searched.insert(end.checksum)
-            {
-                let (chain, start) = &backup.full.chains()[0];
-                let least = SMALLEST_FALL.max(fall.saturating_sub(SMALLEST_FALL));
-                let before = leaps::last_time_before(chain, *start, end.number, least).await?;
-                leaps.extend(before.map(|time| (Some(end.checksum), time)));
+            later
+                .map(|later| backup.reach.times.end().since(later.full.manifest.start()))
+                .max()
+                .unwrap_or_default()
+        };
+        let (mut leaps, mut runs, mut searched) = (HashMap::new(), Vec::new(), HashSet::new());
+        if self.backups.iter().all(|backup| fall_after(backup).is_zero()) {
+            return Ok(leaps);
+        }
+        // The oldest backup of a run has all of its segments.
+        for backup in &self.backups {
+            if let Some(end) = backup.reach.ends.first().filter(|end| searched.insert(end.checksum)) {
+                let (chain, start) = backup.full.chains().remove(0);
+                runs.extend(
+                    Run::read(chain, start, end.number).await?.map(|run| (backup, end.checksum, run)),
+                );
+            }
+        }
+        let (mut right, mut returns) = (None, HashMap::new());
+        for &(backup, last_segment, ref run) in &runs {
+            let later = runs.iter().filter(|(later, ..)| later.follows(backup));
+            let falls = later.filter_map(|(.., later)| run.last.lead_over(later.first));
+            let fall = falls.filter(|&fall| fall >= SMALLEST_FALL).fold(fall_after(backup), Duration::max);
+            right = if fall.is_zero() { None } else { run.last_before_leap(fall, right).await? };
+            leaps.extend(right.map(|reading| (Some(last_segment), reading.time)));
+
+            let readings = runs.iter().flat_map(|(.., other)| [other.first, other.last]);
+            let mut of_same_boot = readings.filter(|other| other.lead_over(run.first).is_some());
+            if let Some(outermost) = of_same_boot.next().zip(of_same_boot.next_back()) {
+                returns
+                    .extend(run.end_of_lag_behind(outermost.into()).await?.map(|time| (last_segment, time)));
+            }
+        }
+        for Backup { reach, .. } in &mut self.backups {
+            if let Some(&time) = reach.ends.first().and_then(|end| returns.get(&end.checksum)) {
+                reach.times = time.max(*reach.times.start())..=*reach.times.end();
             }
         }
         Ok(leaps)

@@ -108,8 +108,9 @@ impl Monitor {
         let newest = own().next_back();
         // The process that had met the gap may have ended before anything noticed its report.
         let is_broken = !self.metrics.has_been_ready() && newest.is_some_and(|it| !it.reach.is_current);
-        let lost = coverage.unreadable.last().map(|(_, why)| why);
-        let damage = newest.map_or(lost, Backup::any_damage).map(String::as_str);
+        let lost = coverage.unreadable.last().map(|(_, why)| why.as_str());
+        let lost = lost.or(self.is_ready.then_some("every full backup has vanished"));
+        let damage = newest.map_or(lost, |newest| newest.any_damage().map(String::as_str));
         let damage = damage.or(is_broken.then_some("an earlier process has missed changes"));
 
         self.latest = coverage.newest().map(|(_, last)| last);

@@ -4,7 +4,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Losses and wrong answers
 
-- `liana check --repair` deletes a link that the shard which was not recovered lacks. If that shard has had a loss that nothing shows, it deletes the last copy.
 
 ## Refusals and delays
 

@@ -299,24 +299,105 @@ fn a_recovery_lists_the_blocks_of_which_only_inverse_links_survive_or_says_that_
     }
 }
 
-#[test]
-#[ignore = "a known issue"]
-fn a_repair_keeps_a_link_deleted_although_both_of_its_shards_have_been_recovered() {
+/// One of `others`, whose links with `id` are ordered by the shard of `id`, or else by its own.
+fn partner(id: u64, others: &[u64], is_ordered_by_id: bool) -> u64 {
+    *others
+        .iter()
+        .find(|&&other| (Topology::ordering_id_first(id, other).0 == id) == is_ordered_by_id)
+        .unwrap()
+}
+
+/// One shard loses six deletes and six adds, of which it orders half. `between` runs after its own recovery, and before that of both.
+/// Returns the counts of both sides after the repair, for the deleted links and then for the added ones.
+fn repair_after_both_are_recovered(
+    is_recovered_alone_first: bool,
+    between: fn(&mut Client, u64),
+) -> Vec<[u64; 2]> {
     let env = TestEnv::new();
     let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[]);
     dev.client("a").call::<()>("LINK.DEFINE likes INVERSE liked_by");
-    let link = format!("{} likes {}", kept[0], lost[0]);
-    dev.client("a").write(&format!("LINK.ADD {link}"));
+    let fan = |n: usize| partner(lost[n], &kept, n.is_multiple_of(2));
+    let link = |n: usize| format!("{} likes {}", fan(n), lost[n]);
+    (0..6).for_each(|n| _ = dev.client("a").write(&format!("LINK.ADD {}", link(n))));
     replace_disks(&dev, &[&leader], take_disk_snapshot);
-    dev.client("a").write_with_retries(&format!("LINK.DEL {link}"));
+    (0..6).for_each(|n| _ = dev.client("a").write_with_retries(&format!("LINK.DEL {}", link(n))));
+    (6..12).for_each(|n| _ = dev.client("a").write(&format!("LINK.ADD {}", link(n))));
     lose_writes_since_snapshot(&env, &dev, &leader);
-    for command in ["liana recover --all --accept-loss", "liana recover --restored --all --accept-loss"] {
+    let recover = |command| {
         succeeds(from_runbook(&env, command, &[]));
+        await_status(&env, "The cluster is healthy");
+    };
+    if is_recovered_alone_first {
+        recover("liana recover --all --accept-loss");
+        lost[..6].iter().for_each(|&id| between(&mut dev.client("a"), id));
+    }
+    recover("liana recover --restored --all --accept-loss");
+    succeeds(from_runbook(&env, "liana check --repair", &[]));
+    let mut db = dev.client("a");
+    let mut count = |side| db.call::<List>(&format!("LINK.GET {side} FRESH")).2.len() as u64;
+    (0..12).map(|n| [link(n), format!("{} liked_by {}", lost[n], fan(n))].map(&mut count)).collect()
+}
+
+#[test]
+fn a_repair_keeps_a_link_deleted_although_both_of_its_shards_have_been_recovered() {
+    for is_recovered_alone_first in [true, false] {
+        let counts = repair_after_both_are_recovered(is_recovered_alone_first, |_, _| {});
+        assert_eq!(counts, [[[0, 0]; 6], [[1, 1]; 6]].concat(), "{is_recovered_alone_first}");
+    }
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn so_it_does_if_the_links_list_has_been_written_since() {
+    let like = |db: &mut Client, id| _ = db.write_with_retries(&format!("LINK.ADD {id} liked_by 7"));
+    let counts = repair_after_both_are_recovered(true, like);
+    assert_eq!(counts[..6], [[0, 0]; 6], "the defect: the repair has brought links back");
+}
+
+/// Every node is killed with the shard that goes back, so none has seen the add there.
+#[test]
+#[ignore = "a known issue"]
+fn a_repair_keeps_the_last_side_of_a_link_that_the_other_shard_has_lost_unnoticed() {
+    let env = TestEnv::new();
+    let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[]);
+    dev.client("a").call::<()>("LINK.DEFINE likes INVERSE liked_by");
+    let link = format!("{} likes {}", kept[0], partner(kept[0], &lost, true));
+    dev.fault(&format!("pause {leader}"));
+    take_disk_snapshot(&dev.data_folder(&leader));
+    dev.fault(&format!("resume {leader}"));
+    dev.client("a").write_with_retries(&format!("LINK.ADD {link}"));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    dev.fault("kill a");
+    restore_disk_snapshot(&dev.data_folder(&leader));
+    dev.fault("start a");
+    await_status(&env, "The cluster is healthy");
+    env.run(&format!("recover --restored --shard 0 --accept-loss --connect {}", env.address()));
+    await_status(&env, "The cluster is healthy");
+    succeeds(from_runbook(&env, "liana check --repair", &[]));
+    let (_, count, _): List = dev.client("a").call(&format!("LINK.GET {link} FRESH"));
+    assert_eq!(count, 1, "the defect: the repair has deleted the link's last side");
+}
+
+/// The first recovery makes one copy the outdated one, but that shard alone then keeps a later add.
+#[test]
+fn a_repair_deletes_no_link_whose_add_came_between_two_recoveries() {
+    let env = TestEnv::new();
+    let (dev, [second, first], leader) = start_two_lone_shards(&env, &[]);
+    let other_leader = dev.client("a").call::<(u64, String, String)>(&format!("LOCATE {}", second[0])).2;
+    dev.client("a").call::<()>("LINK.DEFINE likes INVERSE liked_by");
+    let link = |n: usize| format!("{} likes {}", first[n], partner(first[n], &second, n.is_multiple_of(2)));
+    let add = |n| _ = dev.client("a").write_with_retries(&format!("LINK.ADD {}", link(n)));
+    for (leader, links) in [(&leader, 0..6), (&other_leader, 6..12)] {
+        replace_disks(&dev, &[leader], take_disk_snapshot);
+        links.for_each(add);
+        lose_writes_since_snapshot(&env, &dev, leader);
+        succeeds(from_runbook(&env, "liana recover --all --accept-loss", &[]));
         await_status(&env, "The cluster is healthy");
     }
     succeeds(from_runbook(&env, "liana check --repair", &[]));
-    let (_, count, _): List = dev.client("a").call(&format!("LINK.GET {link} FRESH"));
-    assert_eq!(count, 0, "the defect: the repair has brought the link back");
+    for n in 0..12 {
+        assert_eq!(dev.client("a").call::<List>(&format!("LINK.GET {} FRESH", link(n))).1, 1, "{n}");
+    }
 }
 
 #[test]

@@ -148,6 +148,11 @@ impl CopyPrefix {
         self.table_key(Table::ClusterConfig, &[b"t"])
     }
 
+    /// See [`liana_model::survivor`].
+    pub fn survivor(self) -> RawKey {
+        self.table_key(Table::ClusterConfig, &[b"s"])
+    }
+
     pub fn watches_until(self) -> RawKey {
         self.table_key(Table::ClusterConfig, &[b"u"])
     }

@@ -6,6 +6,7 @@ use liana_model::cluster::{LOST_CONFIG, Topology};
 use liana_model::command::{AdminCommand, InverseWrite, Outcome};
 use liana_model::format::Format;
 use liana_model::history::HistoryId;
+use liana_model::survivor::Survivor;
 
 use super::applier::Applier;
 use super::entry::CommandResult;
@@ -60,6 +61,11 @@ impl Applier<'_> {
             AdminCommand::OpenCut(number) => self.report_cut(number),
             AdminCommand::ReadCut { view, page } => self.read_cut(view, page)?.into(),
             AdminCommand::History => self.receipt(self.applied.history.0, version).into(),
+            AdminCommand::ReadSurvivor(other) => {
+                let mut survivor: Option<Box<Survivor>> = self.rows.load(self.prefix.survivor())?;
+                survivor.iter_mut().for_each(|it| it.deliveries.retain(|&from, _| from == other));
+                Outcome::Survivor(survivor).into()
+            }
             AdminCommand::Settle => self.settle(),
             AdminCommand::Pause(duration) => self.pause(duration),
             AdminCommand::RaiseFence(fence) => self.raise_fence(fence)?,

@@ -9,14 +9,18 @@
 //! cursors then still hold such numbers, and would take all lower ones for duplicates. So the sequence numbers also start above
 //! every cursor in the cluster.
 
+use std::collections::BTreeMap;
+
 use liana_engine::{Result, Space, WriteBatch};
 use liana_model::catalog::LinkType;
 use liana_model::cluster::{Members, Topology};
 use liana_model::command::{OutboxPayload, OutboxWrite};
+use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::isolation::Step;
 use liana_model::purge::PurgeDelete;
 use liana_model::recovery::BacklogEnd;
+use liana_model::survivor::Survivor;
 use liana_model::{NodeId, TypeId, Version, new_ids};
 
 use super::{OutboxBacklog, OutboxCursor, StateMachine, outbox_backlog};
@@ -60,6 +64,26 @@ impl StateMachine {
                     batch.put(Space::Graph, key, row);
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Describes this copy for the repair of links, before a history begins from it. After a recovery that has had no repair yet,
+    /// the description of that one stays.
+    pub fn save_survivor(&self, is_intact: bool, topology: &Topology, batch: &mut WriteBatch) -> Result<()> {
+        if !is_intact {
+            batch.delete(Space::Graph, self.prefix.survivor());
+        } else if topology.format() >= Format::BOUNDED
+            && !topology.awaits_repair(self.prefix.shard, self.applied.history)
+        {
+            let (end, terms, load) = (self.position(), self.failover_log().clone(), self.load.status);
+            let mut survivor = Survivor { end, terms, load, deliveries: BTreeMap::new() };
+            for from in topology.shards() {
+                if let Some(row) = batch.get(self.prefix.outbox_cursor(from))? {
+                    survivor.deliveries.insert(from, OutboxCursor::decode(Some(row))?.source);
+                }
+            }
+            batch.save(Space::Graph, self.prefix.survivor(), &survivor);
         }
         Ok(())
     }

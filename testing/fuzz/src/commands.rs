@@ -114,6 +114,7 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "LINK.DEFINE name NUMBER n",
     "SHARD.WATCH n id type id",
     "SHARD.HISTORY n",
+    "SHARD.HISTORY n BESIDE n",
     "SHARD.LOAD n n STATUS",
     "SHARD.LOAD n n BEGIN n",
     "SHARD.LOAD n n STAGE n n",

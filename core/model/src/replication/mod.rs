@@ -26,6 +26,7 @@ mod replacement;
 pub mod scan;
 pub mod seal;
 pub mod subscriptions;
+pub mod survivor;
 pub mod token;
 pub mod token_keys;
 pub mod type_scan;

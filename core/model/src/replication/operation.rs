@@ -187,6 +187,9 @@ pub enum AdminCommand {
     /// block that the shard decided before then has reached all of its shards. One of those may have [parked](crate::isolation) a
     /// write of it, and then keeps a further `Settle` waiting until it has made that. It is new in format 11.
     Settle,
+    /// Changes nothing, and is answered with [`Outcome::Survivor`](crate::command::Outcome::Survivor), which has only the delivery
+    /// from this shard. It is new in format 14.
+    ReadSurvivor(ShardId),
 }
 
 impl AdminCommand {

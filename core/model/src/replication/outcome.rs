@@ -81,6 +81,8 @@ pub enum Outcome {
     CheckFailed(WriteIndex),
     /// What has come of a delivery that the receiver did not make. It answers no proposal, and is new in format 11.
     Reported(Box<Report>),
+    /// The outcome of [`AdminCommand::ReadSurvivor`](crate::command::AdminCommand::ReadSurvivor).
+    Survivor(Option<Box<crate::survivor::Survivor>>),
 }
 
 /// What a client is told of a committed write, and what its token must cover.
@@ -279,6 +281,7 @@ impl Rejection {
             | Outcome::PartRejected { .. }
             | Outcome::HighestType(_)
             | Outcome::LateWrites(_)
+            | Outcome::Survivor(_)
             | Outcome::OutboxNeedsData { .. }
             | Outcome::Reported(_)
             | Outcome::Delivered(_) => None,

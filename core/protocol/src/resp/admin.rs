@@ -56,7 +56,13 @@ pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Op
             }
         }
         b"SHARD.OPENCUT" => AdminCommand::OpenCut(arguments.number("the cut's number")?),
-        b"SHARD.HISTORY" => AdminCommand::History,
+        b"SHARD.HISTORY" => match arguments.next() {
+            None => AdminCommand::History,
+            Some(word) if Keyword::new(word).as_bytes() == b"BESIDE" => {
+                AdminCommand::ReadSurvivor(shard(arguments)?)
+            }
+            Some(word) => return Err(unexpected(word)),
+        },
         b"SHARD.SETTLE" => check_reader_of_rows(arguments).map(|()| AdminCommand::Settle)?,
         b"SHARD.READCUT" => AdminCommand::ReadCut {
             view: arguments.number("the read view")?,

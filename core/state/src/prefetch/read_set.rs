@@ -213,6 +213,9 @@ impl ReadSet<'_> {
             Target::Shard(_, AdminCommand::ReadCut { page, .. }) => {
                 self.lookups.push(Lookup::Row(self.prefix.late_writes(page)))
             }
+            Target::Shard(_, AdminCommand::ReadSurvivor(_)) => {
+                self.lookups.push(Lookup::Row(self.prefix.survivor()))
+            }
             Target::Shard(..) | Target::Load(_) | Target::ClusterConfig | Target::Placement(_) => {}
         }
     }

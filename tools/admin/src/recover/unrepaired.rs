@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_client::Client;
 use liana_model::cluster::{Repair, Topology};
+use liana_model::format::Format;
 use liana_model::format::Formats;
 use liana_model::history::HistoryId;
 use liana_model::{Id, ShardId};
@@ -91,6 +92,14 @@ impl Recoveries {
         let is_covered =
             !self.histories.contains_key(&shard) || self.config.last_repair().types.contains(kind);
         is_covered && !self.awaits_repair(shard) && self.awaits_repair(self.config.shard_of(other))
+    }
+
+    /// Whether both shards have been recovered, none again since `earlier`, and they can describe the copies that survived.
+    pub fn may_have_survivors(&self, earlier: &Recoveries, shards: [ShardId; 2]) -> bool {
+        self.config.format() >= Format::BOUNDED
+            && shards.iter().all(|shard| {
+                self.awaits_repair(*shard) && self.histories.get(shard) == earlier.histories.get(shard)
+            })
     }
 
     fn awaits_repair(&self, shard: ShardId) -> bool {

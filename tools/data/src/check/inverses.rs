@@ -11,16 +11,16 @@
 //! The second drain completes it before reading 3. Such a write therefore changes the versions of both lists between
 //! readings 1 and 3. If either version is unchanged, there was no such write, and the inverse is really wrong.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::Result;
 use futures_util::future::{try_join, try_join_all};
 use liana_admin::recover::Recoveries;
-use liana_client::{Count, Error, Link, Session, item};
-use liana_model::cluster::Topology;
+use liana_client::{Count, Error, Link, Session, Version, item};
 use redis::{Value, cmd};
 
 use super::findings::Findings;
+use super::lost_deletes::{self, OneSided};
 use super::matcher::LinkPair;
 use crate::cluster::{Cluster, ConditionArgs};
 
@@ -40,16 +40,23 @@ enum Verdict {
     Undecided,
 }
 
+/// How links are to be repaired.
+#[derive(Clone, Copy)]
+pub struct Repairs<'r> {
+    pub conditions: ConditionArgs,
+    pub before_scan: &'r Recoveries,
+}
+
 /// Decides about every suspect, and reports it, or repairs it if `repairs` is set.
 pub async fn confirm_suspects(
     cluster: &Cluster,
-    mut suspects: impl Iterator<Item = LinkPair>,
-    repairs: Option<ConditionArgs>,
+    mut suspects: impl Iterator<Item = (LinkPair, Version)>,
+    repairs: Option<Repairs<'_>>,
     findings: &Findings<'_>,
 ) -> Result<()> {
     loop {
-        let mut undecided: Vec<(LinkPair, Vec<Reading>)> =
-            suspects.by_ref().take(BATCH_SIZE).map(|pair| (pair, Vec::new())).collect();
+        let scanned: HashMap<_, _> = suspects.by_ref().take(BATCH_SIZE).collect();
+        let mut undecided = Vec::from_iter(scanned.keys().map(|pair| (pair.clone(), Vec::new())));
         if undecided.is_empty() {
             return Ok(());
         }
@@ -67,7 +74,7 @@ pub async fn confirm_suspects(
                 }
             }
             match repairs {
-                Some(conditions) => repair_all(cluster, inconsistent, conditions, findings).await?,
+                Some(repairs) => repair_all(cluster, inconsistent, &scanned, repairs, findings).await?,
                 None => inconsistent.iter().for_each(|(pair, readings)| {
                     findings.report_difference(format!("inverse differs: {}", describe(pair, &readings[0])))
                 }),
@@ -78,8 +85,8 @@ pub async fn confirm_suspects(
             drain_outboxes(cluster, &undecided).await?;
         }
         // A repair's watches are on the link itself, so it needs no list to stand still.
-        if let Some(conditions) = repairs.filter(|conditions| conditions.are_needed()) {
-            repair_all(cluster, std::mem::take(&mut undecided), conditions, findings).await?;
+        if let Some(repairs) = repairs.filter(|repairs| repairs.conditions.are_needed()) {
+            repair_all(cluster, std::mem::take(&mut undecided), &scanned, repairs, findings).await?;
         }
         for (pair, readings) in undecided {
             findings.report_not_compared(format!(
@@ -96,7 +103,8 @@ pub async fn confirm_suspects(
 async fn repair_all(
     cluster: &Cluster,
     mut links: Vec<(LinkPair, Vec<Reading>)>,
-    conditions: ConditionArgs,
+    scanned: &HashMap<LinkPair, Version>,
+    Repairs { conditions, before_scan }: Repairs<'_>,
     findings: &Findings<'_>,
 ) -> Result<()> {
     for _ in 0..MAX_REPAIRS {
@@ -107,8 +115,20 @@ async fn repair_all(
         drain_outboxes(cluster, &links).await?;
         try_join_all(links.chunks_mut(PAIRS_PER_READ).map(|chunk| read_both_sides(cluster, chunk))).await?;
         let recoveries = &Recoveries::fetch(&cluster.client).await?;
+        let one_sided = links.iter().filter_map(|(pair, readings)| {
+            let has_link = readings.last()?.each_ref().map(|(_, link)| link.is_some());
+            (has_link[0] != has_link[1]).then(|| OneSided {
+                pair,
+                side: has_link[1].into(),
+                version: scanned[pair],
+            })
+        });
+        let lost_deletes =
+            lost_deletes::find(cluster, one_sided.collect(), [before_scan, recoveries]).await?;
         let repairs = links.iter().zip(watches).map(|((pair, readings), watches)| {
-            repair(cluster, pair, &readings[readings.len() - 1], watches, recoveries, findings)
+            let reading = &readings[readings.len() - 1];
+            let kept = side_to_keep(pair, reading, recoveries, lost_deletes.contains(pair));
+            repair(cluster, pair, reading, kept, watches, findings)
         });
         let mut are_settled = try_join_all(repairs).await?.into_iter();
         links.retain(|_| are_settled.next() == Some(false));
@@ -134,16 +154,30 @@ async fn watch(cluster: &Cluster, pair: &LinkPair, conditions: ConditionArgs) ->
     ))
 }
 
+/// If only one side has been recovered, the other is right. Otherwise, unless a delete is known to be lost, keeping the link is the choice
+/// that destroys nothing. If both sides exist, the side with the later time is kept.
+fn side_to_keep(
+    LinkPair(lists): &LinkPair,
+    reading: &Reading,
+    recoveries: &Recoveries,
+    has_lost_delete: bool,
+) -> usize {
+    let prevails = |&side: &usize| recoveries.prevails((lists[side].0, &lists[side].1), lists[1 - side].0);
+    let [first, second] = values(reading).map(|value| value.map(|(time, _)| time));
+    (0..2).find(prevails).unwrap_or(usize::from(if has_lost_delete {
+        second.is_none()
+    } else {
+        second >= first
+    }))
+}
+
 /// Adds or deletes the link, which writes both sides. Returns false if a watch has ended, so that it needs another look.
-///
-/// If only one side has been recovered, the other is right. Otherwise it is unknown whether a missing side has lost an add, or the other
-/// a delete. Keeping the link is the choice that destroys nothing. If both sides exist, the side with the later time is kept.
 async fn repair(
     cluster: &Cluster,
     pair @ LinkPair(lists): &LinkPair,
     reading: &Reading,
+    kept: usize,
     watches: Option<[u64; 2]>,
-    recoveries: &Recoveries,
     findings: &Findings<'_>,
 ) -> Result<bool> {
     let [first, second] = values(reading);
@@ -151,9 +185,6 @@ async fn repair(
         findings.count_false_alarm();
         return Ok(true);
     }
-    let prevails = |&side: &usize| recoveries.prevails((lists[side].0, &lists[side].1), lists[1 - side].0);
-    let later = usize::from(second.map(|(time, _)| time) >= first.map(|(time, _)| time));
-    let kept = (0..2).find(prevails).unwrap_or(later);
     let (written, what) = match &reading[kept].1 {
         Some(link) => {
             let (id1, kind) = &lists[kept];
@@ -165,7 +196,7 @@ async fn repair(
         }
         None => {
             // Every write of the link passes the side that orders it, so that watch is enough.
-            let side = ordering_side(pair);
+            let side = pair.ordering_side();
             let mut delete =
                 cmd("LINK.DEL").arg(lists[side].0).arg(&*lists[side].1).arg(lists[1 - side].0).take();
             if let Some(watches) = watches {
@@ -180,10 +211,6 @@ async fn repair(
         Err(error) => return Err(error.into()),
     }
     Ok(true)
-}
-
-fn ordering_side(LinkPair([low, high]): &LinkPair) -> usize {
-    usize::from(Topology::ordering_id_first(low.0, high.0).0 != low.0)
 }
 
 /// The time and the data of each side that exists.
@@ -221,7 +248,7 @@ async fn read_both_sides(cluster: &Cluster, undecided: &mut [(LinkPair, Vec<Read
 /// But a check of the link waits for the block's lock, and the commit is then in the outbox to the other side.
 async fn await_commit(cluster: &Cluster, pair: &LinkPair) -> Result<()> {
     // After a recovery, a shard may refuse to judge the other side.
-    let side = ordering_side(pair);
+    let side = pair.ordering_side();
     let (ordering, other) = (&pair.0[side], &pair.0[1 - side]);
     let mut block = cluster.client.block();
     block.push(cluster.client.check_link(ordering.0, &ordering.1, other.0, true));

@@ -8,7 +8,8 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
 
-use liana_client::Id;
+use liana_client::{Id, Version};
+use liana_model::cluster::Topology;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cluster::ScannedList;
@@ -21,8 +22,8 @@ const CAPACITY: usize = 7_000_000;
 pub struct LinkPair(pub [(Id, Rc<str>); 2]);
 
 pub struct InverseMatcher {
-    /// The pairs of which one side has been seen, each with a hash of that side's time and data.
-    unmatched: HashMap<LinkPair, u64>,
+    /// The pairs of which one side has been seen, each with a hash of that side's time and data, and its list's version.
+    unmatched: HashMap<LinkPair, (u64, Version)>,
     /// The first and the last hash that this pass handles.
     hashes: (u32, u32),
     capacity: usize,
@@ -45,8 +46,10 @@ impl InverseMatcher {
             }
             let value = xxh3_64_with_seed(&link.data, link.time);
             match self.unmatched.entry(pair) {
-                Entry::Occupied(first) if *first.get() == value => _ = first.remove(),
-                entry => _ = entry.or_insert(value),
+                Entry::Occupied(first) if first.get().0 == value => _ = first.remove(),
+                // With two sides, it would be unknown whose version it is.
+                Entry::Occupied(mut first) => first.get_mut().1 = Version::MAX,
+                Entry::Vacant(entry) => _ = entry.insert((value, list.version)),
             }
         }
         while self.unmatched.len() > self.capacity && self.hashes.0 < self.hashes.1 {
@@ -64,9 +67,9 @@ impl InverseMatcher {
         })
     }
 
-    /// The pairs whose sides did not match.
-    pub fn suspects(self) -> impl Iterator<Item = LinkPair> {
-        self.unmatched.into_keys()
+    /// The pairs whose sides did not match, each with a version that the list which has the link had not passed.
+    pub fn suspects(self) -> impl Iterator<Item = (LinkPair, Version)> {
+        self.unmatched.into_iter().map(|(pair, (_, version))| (pair, version))
     }
 }
 
@@ -75,6 +78,11 @@ impl LinkPair {
         let mut lists = [list, inverse_list];
         lists.sort();
         LinkPair(lists)
+    }
+
+    /// The side whose shard orders the link's writes.
+    pub fn ordering_side(&self) -> usize {
+        usize::from(Topology::ordering_id_first(self.0[0].0, self.0[1].0).0 != self.0[0].0)
     }
 
     fn hash_of_ids(&self) -> u32 {
@@ -111,7 +119,7 @@ mod tests {
             lists.iter().for_each(|list| matcher.add(list));
             next = matcher.next_pass();
             passes += 1;
-            found.extend(matcher.suspects().map(|LinkPair([low, high])| (low.0, high.0)));
+            found.extend(matcher.suspects().map(|(LinkPair([low, high]), _)| (low.0, high.0)));
         }
         found.sort_unstable();
         assert_eq!(found, [(3, 30), (7, 20)]);

@@ -10,6 +10,7 @@
 mod counts;
 mod findings;
 mod inverses;
+mod lost_deletes;
 mod matcher;
 mod replicas;
 
@@ -18,10 +19,12 @@ use std::cell::RefCell;
 use anyhow::Result;
 use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
-use liana_admin::recover::LinkRepair;
+use liana_admin::recover::{LinkRepair, Recoveries};
+use liana_client::Version;
 
 use self::counts::CountChecker;
 use self::findings::Findings;
+use self::inverses::Repairs;
 use self::matcher::InverseMatcher;
 pub(crate) use self::matcher::LinkPair;
 use crate::cluster::{Cluster, ConditionArgs, Page};
@@ -52,11 +55,13 @@ pub fn run(args: Args) -> Result<()> {
         let progress = Progress::new(count as u64 + 1);
         let findings = Findings::new(&progress);
         let repair = if args.repair { Some(LinkRepair::begin(&cluster.client).await?) } else { None };
+        let recoveries = if args.repair { Some(Recoveries::fetch(&cluster.client).await?) } else { None };
+        let repairs =
+            recoveries.as_ref().map(|before_scan| Repairs { conditions: args.conditions, before_scan });
         let (matcher, rows) = compare(cluster, &findings, &progress).await?;
         // The links can agree although some replica is down.
         let other_findings = findings.count();
-        finish_matching(cluster, matcher, args.repair.then_some(args.conditions), &findings, &progress)
-            .await?;
+        finish_matching(cluster, matcher, repairs, &findings, &progress).await?;
         if let Some(repair) = repair.filter(|_| findings.count() == other_findings) {
             repair.finish(&cluster.client).await?;
         }
@@ -100,7 +105,13 @@ pub(crate) async fn check_suspects(
     progress: &Progress,
 ) -> Result<()> {
     let findings = Findings::new(progress);
-    inverses::confirm_suspects(cluster, suspects.into_iter(), None, &findings).await?;
+    inverses::confirm_suspects(
+        cluster,
+        suspects.into_iter().map(|pair| (pair, Version::MAX)),
+        None,
+        &findings,
+    )
+    .await?;
     findings.ensure_none()
 }
 
@@ -108,7 +119,7 @@ pub(crate) async fn check_suspects(
 async fn finish_matching(
     cluster: &Cluster,
     mut matcher: InverseMatcher,
-    repairs: Option<ConditionArgs>,
+    repairs: Option<Repairs<'_>>,
     findings: &Findings<'_>,
     progress: &Progress,
 ) -> Result<()> {

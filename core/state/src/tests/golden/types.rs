@@ -29,7 +29,7 @@ fn the_types_of_all_records_and_messages_are_frozen() {
         command::Expected, isolation::Verdict, isolation::Share, isolation::Step, liana_model::ledger::Note, liana_model::ledger::Peer,
         // Records.
         EntryPayload, liana_log::Header, liana_store::Inventory, recovery::CopyState, state::AppliedState,
-        liana_model::history::FailoverLog, state::OutboxCursor, state::once::FirstAttempt, state::list_rows::LinkTime,
+        liana_model::history::FailoverLog, liana_model::survivor::Survivor, state::OutboxCursor, state::once::FirstAttempt, state::list_rows::LinkTime,
         purge::Purge, state::cut::Cut, liana_model::cut::LateWrite, state::link_watches::Watch, feed::FeedEntry, feed::FeedChange,
         feed_row::Mark, feed_row::Trailer,
         liana_model::incarnation::Incarnations, liana_model::seal::SealKey,

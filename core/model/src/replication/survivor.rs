@@ -1,0 +1,102 @@
+//! What a recovery has kept of a shard, by which a repair tells a lost delete from a lost add if both of a link's shards were recovered.
+//!
+//! One shard orders a link's writes, and delivers them to the other in that order. So each surviving copy has a prefix of them, and
+//! the outbox delivers again what the other had not confirmed. The other's cursor has the position of the last delivery. If the
+//! ordering shard's copy has come as far, its prefix is the longer, and otherwise the other's is. No clock is asked.
+//!
+//! That says nothing of the writes since. A side may lose one of those in a later recovery, so the shorter prefix counts as
+//! outdated only in a list that has not been written since the copy ended.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::history::{FailoverLog, Relation, ShardPosition};
+use crate::load::LoadStatus;
+use crate::{ShardId, Version};
+
+/// The intact copy from which a shard was first recovered since the last repair. It is stored, from format 14 on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survivor {
+    /// Where it ended.
+    pub end: ShardPosition,
+    /// The terms before that.
+    pub terms: FailoverLog,
+    /// A bulk load writes both sides of a link with no delivery.
+    pub load: LoadStatus,
+    /// The position of the last delivery from each shard that has made one. A cursor of an old format has none.
+    pub deliveries: BTreeMap<ShardId, Option<ShardPosition>>,
+}
+
+/// The copy that lacks some of the other's writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outdated {
+    /// Whether it is that of the ordering shard.
+    pub is_ordering: bool,
+    /// A list with a higher version has been written since.
+    pub end: Version,
+}
+
+impl Survivor {
+    /// Compares this copy of the shard `own` with another shard's, for the links that `own` orders. Returns `None` if they show nothing.
+    pub fn compare(&self, own: ShardId, other: &Survivor) -> Option<Outdated> {
+        let relation = match other.deliveries.get(&own) {
+            Some(&position) => self.terms.relation(&self.end, &position?),
+            None => Relation::Reached,
+        };
+        match relation {
+            _ if self.load != other.load || self.load.phase.is_closed() => None,
+            Relation::Reached => Some(Outdated { is_ordering: false, end: other.end.version }),
+            Relation::NotReached | Relation::Diverged => {
+                Some(Outdated { is_ordering: true, end: self.end.version })
+            }
+            Relation::Obsolete | Relation::Forgotten => None,
+        }
+    }
+}
+
+/// The reply to `SHARD.HISTORY ... BESIDE`.
+pub fn encode(survivor: Option<&Survivor>) -> Vec<u8> {
+    postcard::to_stdvec(&survivor).expect("a survivor always encodes")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::Format;
+    use crate::history::HistoryId;
+
+    fn position(history: u64, nonce: u32, version: Version) -> ShardPosition {
+        ShardPosition { history: HistoryId(history), nonce, version, ..ShardPosition::default() }
+    }
+
+    /// The ordering shard's copy has ended its first term at 100, and has then gone on by itself up to 300.
+    #[test]
+    fn the_ordering_copy_is_outdated_only_if_the_other_has_had_a_delivery_that_it_lacks() {
+        let mut terms = FailoverLog::default();
+        terms.end_term(1, 100, Format::BOUNDED);
+        let ordering =
+            Survivor { end: position(5, 2, 300), terms, load: LoadStatus::default(), deliveries: [].into() };
+        let is_outdated = |delivery| {
+            let other = Survivor { deliveries: [(0, delivery)].into(), ..ordering.clone() };
+            ordering.compare(0, &other).map(|outdated| outdated.is_ordering)
+        };
+        for (history, nonce, version, expected) in [
+            (5, 1, 100, Some(false)),
+            (5, 2, 300, Some(false)),
+            (5, 1, 101, Some(true)),
+            (5, 2, 301, Some(true)),
+            (6, 3, 400, Some(true)),
+            (4, 1, 50, None),
+        ] {
+            assert_eq!(
+                is_outdated(Some(position(history, nonce, version))),
+                expected,
+                "{nonce} at {version}"
+            );
+        }
+        assert_eq!(is_outdated(None), None);
+        let loaded = Survivor { load: LoadStatus { number: 1, ..ordering.load }, ..ordering.clone() };
+        assert_eq!([&ordering, &loaded].map(|other| ordering.compare(0, other).is_some()), [true, false]);
+    }
+}

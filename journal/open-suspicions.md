@@ -7,6 +7,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Refusals and delays
 
+- `liana-sim --isolation --seeds 8134` has an atomic read refused with no fault, at bda735c4. It was not traced.
 - A bootstrap that came 0.1 s after a follower's start once overlooked the history in its saved cache.
 - Leaders that a recovery gave up can [stop the recovered side](bugs/leftovers-stop-recovered-cluster.md) if the catalog was not recovered, and once made its shards lost.
 - While rebooted voters wait for a paused leader or a dead follower, [cached reads are refused](bugs/cached-reads-refused-while-voters-await-dead-leader.md) for up to 20 s.
@@ -43,8 +44,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - In [the fleet's trial](fleet-trial.md#the-whole-trial) on an idle machine, 4% of the changes took over a second to reach `liana verify`, and up to 6 s. The delays came during the leaders' upgrade, and their cause is untraced.
 
 ## Scripts that fail on contended cores
-
-Once in CI, one of the 48 writes of `a_pipeline_of_large_writes_to_a_far_shard_is_slowed_down_and_not_refused` failed. Its error was not kept, and now would be. On equally busy cores, this build and 1d5d46e6 each saved all 48 in six runs of six, in the same time.
 
 ### `blocking_clients_slow_down.py`
 

@@ -21,7 +21,7 @@ A commit still hung if it called for a new copy, or had locked a mapped table wh
 An independent test of the tools showed that for `REINDEX CONCURRENTLY` too.
 
 If PostgreSQL can take the command for a standby, an attempt now waits for a lock for a second at most. After that, or after a commit that the stream has refused, it tries an empty commit.
-If that hangs too, a temporary twin of the slot [confirms all that it is sent](../../tools/postgres/src/source/stand_in.rs), until the stream begins or the copy ends.
+If that hangs too, a stand-in, which was at first a temporary twin of the slot, [confirms all that it is sent](../../tools/postgres/src/source/stand_in.rs), until the stream begins or the copy ends.
 The slot itself stays where it is, and the usual checks decide between streaming, copying and stopping.
 
 The tests are `a_commit_that_calls_for_a_new_copy_is_confirmed` and the four after it. The cost is that those commits return before Liana has them.
@@ -33,7 +33,10 @@ The tests are `a_commit_that_calls_for_a_new_copy_is_confirmed` and the four aft
 | Let the old slot itself stand in | A killed copy left it behind. |
 | Look in `pg_locks` for a waiting commit with an exclusive lock | `REINDEX CONCURRENTLY` holds none, and most users cannot see what another's session waits for. |
 
-## What is left
+## Without a slot
 
 A first copy has no slot to make a twin of, and neither has one that starts over after a kill. PostgreSQL creates a logical slot only once the open transactions have ended, and a commit that waits for a standby is one.
-A physical stream needs no slot, but a line of its own in `pg_hba.conf`. We have not built that.
+We had believed that a physical stream, which needs no slot, needs a line of its own in `pg_hba.conf`. But a session for logical replication may start one. It has replaced the twin everywhere.
+A command that has no slot starts it only if an empty commit hangs, so that it takes no real standby's place.
+
+The tests are `a_copy_that_starts_over_confirms_a_waiting_commit`, which was the expected failure, and `a_first_copy_confirms_a_waiting_commit_that_has_locked_its_table`. The cost is that the stand-in is sent the whole log, and needs a server that allows a physical stream.

@@ -26,4 +26,6 @@ A clean shutdown waits for each stream to confirm the whole log, which this one 
 `it_does_not_continue_over_a_gap` waited for the slot to reach the very end of the log. It now waits for it to pass the insert.
 
 **Cost.** Up to four empty commits a second in PostgreSQL. An idle server gets none, or one every 15 s if the command may be its synchronous standby.
-A failover that loses the witness stops the command, even if it has lost no mapped change. From PostgreSQL 15 on, the stream also carries other programs' logical messages, and one of over 128 MiB stops it.
+A failover that loses the witness stops the command, even if it has lost no mapped change. From PostgreSQL 15 on, the stream also carries other programs' logical messages, and one of over 128 MiB [calls for a new copy](follow-stops-at-large-unmapped-value.md).
+
+**What it does not cover.** A command that finds at its start that a table has been rewritten copies again without a stream. It then checks only the slot's position, so it could make Liana equal to a restored PostgreSQL unasked. That was found by reading.

@@ -76,6 +76,10 @@ impl Commits {
         self.witnesses.push(commit);
     }
 
+    pub fn has_shown_witness(&self) -> bool {
+        self.unseen.is_none()
+    }
+
     /// Takes each position of the stream before it goes into a batch, and the transaction of the change there, if any.
     pub fn note(&mut self, position: StreamPosition, commit: Option<Commit>) -> Result<()> {
         if let Some(checkpoint) = self.unconfirmed {
@@ -85,7 +89,7 @@ impl Commits {
             if position < checkpoint {
                 return Ok(());
             }
-            ensure!(self.unseen.is_none() && self.last_sent_again == self.changes.last, LOG_DIFFERS);
+            ensure!(self.has_shown_witness() && self.last_sent_again == self.changes.last, LOG_DIFFERS);
             self.unconfirmed = None;
         }
         commit.into_iter().for_each(|commit| self.changes.push(commit));

@@ -12,7 +12,7 @@ use crate::mapping::Mapping;
 use crate::monitor::check_schema;
 use crate::projection::{Projection, Schema};
 use crate::retry::Temporary;
-use crate::source::{Postgres, StandIn};
+use crate::source::Postgres;
 use crate::target::{Checkpoint, CheckpointStore, Progress, Step, Target, Writer};
 
 #[derive(Clone)]
@@ -60,7 +60,6 @@ pub async fn copy(
     checkpoints: &mut CheckpointStore,
     mapping: &Mapping,
     reason @ &Reason { is_repeat, .. }: &Reason,
-    stand_in: &mut Option<StandIn>,
 ) -> Result<Progress> {
     let name = &mapping.name;
     postgres.drop_slot(name)?;
@@ -92,9 +91,6 @@ pub async fn copy(
         copy_table(postgres, projection, &mut writer_for(Step::Write)).await?;
     }
     postgres.end_snapshot()?;
-    if let Some(stand_in) = stand_in.take() {
-        stand_in.end(postgres).await?;
-    }
     postgres.keep_slot(&temporary_slot, name)?;
 
     Ok(Progress {

@@ -16,7 +16,7 @@ use crate::monitor::{Monitor, check_schema};
 use crate::origin::Validity;
 use crate::projection::Schema;
 use crate::replicate::{Replicator, UNIQUENESS_CHANGED};
-use crate::retry::{is_lock_timeout, is_temporary};
+use crate::retry::{Temporary, is_lock_timeout, is_oversized, is_temporary};
 use crate::source::{Postgres, Server, Slot, StandIn};
 use crate::target::{Checkpoint, CheckpointStore, Progress, Target};
 
@@ -24,6 +24,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A failure that lasts this long before anything has worked is probably a mistake, such as a wrong address.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(15);
 const GUARD_INTERVAL: Duration = Duration::from_secs(1);
+const OVERSIZED: &str = "the stream cannot pass a row or a message of over 128 MiB";
 
 /// The two sides, and the mapping between them.
 pub struct Migration {
@@ -43,6 +44,8 @@ struct Attempts {
     may_be_awaited: bool,
     /// Has taken the slot's place, until the copy ends.
     stand_in: Option<StandIn>,
+    /// When the server had started whose stream has met a row that it cannot pass. A copy reads only the mapped columns.
+    met_oversized_row: Option<String>,
 }
 
 enum Start {
@@ -74,8 +77,8 @@ impl Migration {
             if !is_lock_timeout(&error) && (!is_temporary(&error) || has_given_up) {
                 return Err(error);
             }
-            attempts.may_be_awaited =
-                is_lock_timeout(&error) || error.to_string().starts_with(UNIQUENESS_CHANGED);
+            attempts.may_be_awaited = is_lock_timeout(&error)
+                || [UNIQUENESS_CHANGED, OVERSIZED].iter().any(|it| error.to_string().starts_with(it));
             eprintln!("Trying again after this failure: {error:#}");
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
@@ -98,12 +101,13 @@ impl Migration {
             _ if attempts.must_copy_again => {}
             Some(Checkpoint::Following(progress)) => _ = check_slot(sql, name, slot, progress)?,
             Some(Checkpoint::Copying { .. }) => {}
+            None if slot.is_none() => {}
             Some(Checkpoint::Finished) | None => return Ok(None),
         }
         if !sql.may_be_standby()? || !sql.do_commits_hang()? {
             return Ok(None);
         }
-        let Some(mut stand_in) = sql.start_stand_in(&self.server, name)? else { return Ok(None) };
+        let mut stand_in = StandIn::start(&self.server)?;
         println!(
             "PostgreSQL's commits wait for a synchronous standby, so they are confirmed while the tables are checked"
         );
@@ -126,7 +130,9 @@ impl Migration {
             Some(Checkpoint::Following(progress)) if attempts.must_copy_again => (false, Some(progress)),
             Some(Checkpoint::Following(progress)) => {
                 let slot = check_slot(sql, name, slot, &progress)?;
-                if check_schema(sql, name, schema, &progress)? == Validity::Valid {
+                if check_schema(sql, name, schema, &progress)? == Validity::Valid
+                    && attempts.met_oversized_row != Some(sql.start_time()?)
+                {
                     return Ok(Start::Stream(slot.confirmed, progress));
                 }
                 (true, Some(progress))
@@ -165,7 +171,8 @@ impl Migration {
              run again with --copy-again"
         );
         let mut stand_in = self.end_deadlock(&mut sql, checkpoint.as_ref(), attempts).await?;
-        let may_deadlock = stand_in.is_none() && slot.is_some() && sql.may_be_standby()?;
+        let has_streamed = slot.as_ref().is_some_and(|slot| !slot.is_lost);
+        let may_deadlock = stand_in.is_none() && sql.may_be_standby()?;
         sql.limit_lock_waits(may_deadlock)?;
         replication.limit_lock_waits(may_deadlock)?;
         let schema = sql.read_schema(&self.mapping)?;
@@ -179,20 +186,16 @@ impl Migration {
             }
             Start::Copy(reason) => {
                 begin_copy(&mut replication, &target, &mut checkpoints, name, &reason).await?;
-                if stand_in.is_none() {
-                    stand_in = replication.start_stand_in(&self.server, name)?;
+                // A command that was no standby so far takes no other's place.
+                if may_deadlock && (has_streamed || sql.do_commits_hang()?) {
+                    stand_in = Some(StandIn::start(&self.server)?);
                 }
                 attempts.stand_in = stand_in.or(attempts.stand_in.take());
                 replication.limit_lock_waits(false)?;
-                let progress = copy(
-                    (&mut replication, &mut sql),
-                    &target,
-                    &mut checkpoints,
-                    &self.mapping,
-                    &reason,
-                    &mut attempts.stand_in,
-                )
-                .await?;
+                let progress =
+                    copy((&mut replication, &mut sql), &target, &mut checkpoints, &self.mapping, &reason)
+                        .await?;
+                (attempts.stand_in, attempts.met_oversized_row) = (None, None);
                 (progress.saved.lsn, progress)
             }
         };
@@ -201,7 +204,7 @@ impl Migration {
         sql.limit_lock_waits(false)?;
         replication.limit_lock_waits(false)?;
         replication.enable_failover(name)?;
-        let catalog = Postgres::connect(&self.server)?;
+        let (catalog, server_started) = (Postgres::connect(&self.server)?, replication.start_time()?);
         let stream = replication.start_stream(name, name, start)?;
         let lag = Arc::new(Mutex::new(LagMeter::new(progress.saved.lsn, Instant::now())));
         let monitor = Monitor {
@@ -211,11 +214,18 @@ impl Migration {
             lag: Arc::downgrade(&lag),
         };
         let replicator = Replicator::new(&target, &lag, start, &progress);
-        tokio::select! {
+        let Err(error) = tokio::select! {
             failure = replicator.read_stream(stream, catalog, &progress.origins) => failure,
             failure = replicator.write_batches(checkpoints, progress.clone()) => failure,
             failure = tokio::task::spawn_blocking(|| monitor.run()) => failure?,
+        };
+        if !is_oversized(&error) {
+            return Err(error);
         }
+        // A copy of a log that has gone back would overwrite Liana.
+        ensure!(replicator.has_shown_witness(), "{OVERSIZED}; run again with --copy-again");
+        attempts.met_oversized_row = Some(server_started);
+        bail!(Temporary(format!("{OVERSIZED}, so the mapped columns are copied again")))
     }
 }
 

@@ -125,6 +125,10 @@ impl<'r> Replicator<'r> {
         }
     }
 
+    pub fn has_shown_witness(&self) -> bool {
+        self.commits.borrow().has_shown_witness()
+    }
+
     /// A stream that has changes waiting needs no heartbeat yet, and should not wait for its sync.
     fn beat_if_due(&self, heartbeat: &mut Heartbeat, postgres: &mut Postgres) -> Result<()> {
         let bytes = if self.batcher.borrow().has_changes() { 0 } else { heartbeat.bytes_held_back() };

@@ -20,3 +20,8 @@ pub fn is_temporary(error: &anyhow::Error) -> bool {
 pub fn is_lock_timeout(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(ReplicationError::Protocol(why)) if why.starts_with("[55P03]"))
 }
+
+/// Whether the library has refused a message for its size.
+pub fn is_oversized(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(ReplicationError::Protocol(why)) if why.contains("exceeds maximum allowed"))
+}

@@ -291,3 +291,18 @@ fn a_postgresql_that_restarts_twice_without_a_loss_is_followed_on_and_then_left_
         next_transaction() == before
     });
 }
+
+/// PostgreSQL sends the value in hexadecimal, which is more than a message may have.
+#[test]
+fn a_huge_value_in_a_column_that_is_not_mapped_stops_nothing() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    migration.sql("ALTER TABLE posts ADD video bytea");
+    let follow = migration.follow("");
+    migration
+        .commit("INSERT INTO posts (body, video) VALUES ('film', convert_to(repeat('x', 65 << 20), 'UTF8'))");
+    migration.commit("INSERT INTO posts (body) VALUES ('note')");
+    migration.assert_same_data();
+    assert_eq!(follow.output().matches("Starting the copy again").count(), 1, "{}", follow.output());
+}

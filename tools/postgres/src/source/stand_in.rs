@@ -1,67 +1,50 @@
 //! Confirms PostgreSQL's commits while the command cannot stream.
 //!
 //! PostgreSQL may take the slot's stream for its synchronous standby. A commit then stays open, with its locks, until the stream
-//! confirms it. But the check of the tables waits for those locks, and a copy's slot for every open transaction. So a temporary twin
-//! of the slot stands in, and confirms whatever it is sent. That skips nothing: either the slot itself stays where it is, or the
+//! confirms it. But the check of the tables waits for those locks, and a copy's slot for every open transaction. So a physical stream,
+//! which needs no slot, stands in, and confirms whatever it is sent. That skips nothing: either the slot stays where it is, or the
 //! checkpoint already says that only a whole copy counts.
 
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::{ChangeStream, Event, Postgres, Server};
+use super::{ChangeStream, Postgres, Server};
 use crate::changes::Lsn;
 
-/// How often the stream is asked for its position, and PostgreSQL whether the stream has ended.
+/// How often the stream is asked for its position.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-const POLLS_UNTIL_ENDED: u32 = 200;
 /// A lock or a commit that takes this long may be waiting for this command.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// Its slot ends with it, or with the process.
+/// Its stream ends with it.
 pub struct StandIn {
-    slot: String,
+    confirmed: watch::Receiver<Lsn>,
     confirming: JoinSet<Result<()>>,
 }
 
 impl StandIn {
+    pub fn start(server: &Server) -> Result<StandIn> {
+        let mut session = Postgres::connect_for_replication(server)?;
+        let start = session.current_lsn()?;
+        let ((sender, confirmed), mut confirming) = (watch::channel(start), JoinSet::new());
+        confirming.spawn(confirm_all(session.start_physical_stream(start)?, sender));
+        Ok(StandIn { confirmed, confirming })
+    }
+
     /// Returns once it has confirmed the commits that are waiting now.
     pub async fn catch_up(&mut self, postgres: &mut Postgres) -> Result<()> {
         let end = postgres.mark_log()?;
-        while postgres.read_slot(&self.slot)?.is_some_and(|slot| slot.confirmed < end) {
-            tokio::time::sleep(POLL_INTERVAL).await;
+        if self.confirmed.wait_for(|&confirmed| confirmed >= end).await.is_ok() {
+            return Ok(());
         }
-        self.confirming.try_join_next().unwrap_or(Ok(Ok(())))?
-    }
-
-    /// Returns once its slot is free for another.
-    pub async fn end(mut self, postgres: &mut Postgres) -> Result<()> {
-        self.confirming.shutdown().await;
-        for _ in 0..POLLS_UNTIL_ENDED {
-            if postgres.read_slot(&self.slot)?.is_none() {
-                break;
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-        Ok(())
+        self.confirming.join_next().await.unwrap_or(Ok(Ok(())))?
     }
 }
 
 impl Postgres {
-    /// Returns `None` if no commit can wait for the slot, or if it cannot stream.
-    pub fn start_stand_in(&mut self, server: &Server, name: &str) -> Result<Option<StandIn>> {
-        let may_be_standby = self.may_be_standby()?;
-        let Some(old) = self.read_slot(name)?.filter(|slot| may_be_standby && !slot.is_lost) else {
-            return Ok(None);
-        };
-        let slot = format!("liana_standby_{:x}", rand::random::<u64>());
-        let (mut session, mut confirming) = (Postgres::connect_for_replication(server)?, JoinSet::new());
-        session.execute(&format!("SELECT pg_copy_logical_replication_slot('{name}', '{slot}', true)"))?;
-        confirming.spawn(confirm_all(session.start_stream(&slot, name, old.confirmed)?, old.confirmed));
-        Ok(Some(StandIn { slot, confirming }))
-    }
-
     /// Whether PostgreSQL can take a stream with this session's name for a synchronous standby.
     pub fn may_be_standby(&mut self) -> Result<bool> {
         let sql =
@@ -89,14 +72,15 @@ impl Postgres {
     }
 }
 
-async fn confirm_all(mut stream: ChangeStream, mut reached: Lsn) -> Result<()> {
-    let mut timer = tokio::time::interval(POLL_INTERVAL);
+async fn confirm_all(mut stream: ChangeStream, confirmed: watch::Sender<Lsn>) -> Result<()> {
+    let (mut timer, mut reached) = (tokio::time::interval(POLL_INTERVAL), *confirmed.borrow());
     loop {
         tokio::select! {
-            event = stream.next() => if let Event::Keepalive(lsn) = event? {
-                reached = reached.max(lsn);
+            lsn = stream.next_keepalive() => {
+                reached = reached.max(lsn?);
                 stream.confirm(reached, false).await?;
-            },
+                confirmed.send_replace(reached);
+            }
             _ = timer.tick() => stream.confirm(reached, true).await?,
         }
     }

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use pg_walstream::{
     CancellationToken, LogicalReplicationMessage, LogicalReplicationParser, PgReplicationConnection,
     parse_keepalive_message,
@@ -34,21 +35,33 @@ pub enum Event {
 
 impl Postgres {
     pub fn start_stream(mut self, slot: &str, publication: &str, start: Lsn) -> Result<ChangeStream> {
+        let (slot, publication) = (slot.to_owned(), publication.to_owned());
+        // The stream must show each heartbeat. Before version 15, it shows every transaction anyway.
+        let [needs_messages] =
+            self.query_one("SELECT current_setting('server_version_num')::int >= 150000")?;
+        self.into_stream(move |connection| {
+            let version = PROTOCOL_VERSION.to_string();
+            let mut options = vec![("proto_version", &*version), ("publication_names", &publication)];
+            options.extend((needs_messages == "t").then_some(("messages", "true")));
+            connection.start_replication(&slot, start, &options)
+        })
+    }
+
+    /// A session for logical replication may do this too, so it needs no line of its own in `pg_hba.conf`.
+    pub fn start_physical_stream(self, start: Lsn) -> Result<ChangeStream> {
+        self.into_stream(move |connection| connection.start_physical_replication(None, start, None))
+    }
+
+    fn into_stream(
+        mut self,
+        start: impl FnOnce(&mut PgReplicationConnection) -> pg_walstream::Result<()> + Send + 'static,
+    ) -> Result<ChangeStream> {
         // TCP's timeout would also end a stream that is merely left unread during a long batch. The confirmations go on.
         self.set(&[
             ("tcp_user_timeout", "0"),
             ("wal_sender_timeout", &self.timeout.as_millis().to_string()),
         ])?;
-        let (slot, publication) = (slot.to_owned(), publication.to_owned());
-        // The stream must show each heartbeat. Before version 15, it shows every transaction anyway.
-        let [needs_messages] =
-            self.query_one("SELECT current_setting('server_version_num')::int >= 150000")?;
-        self.run(move |connection| {
-            let version = PROTOCOL_VERSION.to_string();
-            let mut options = vec![("proto_version", &*version), ("publication_names", &publication)];
-            options.extend((needs_messages == "t").then_some(("messages", "true")));
-            connection.start_replication(&slot, start, &options)
-        })?;
+        self.run(start)?;
         Ok(ChangeStream {
             connection: self.connection.expect("the last query was answered"),
             timeout: self.timeout,
@@ -63,9 +76,7 @@ impl ChangeStream {
     /// Waits for the next event. On a multi-threaded runtime, dropping this future loses nothing, since the library
     /// reads straight into the connection's buffer.
     pub async fn next(&mut self) -> Result<Event> {
-        let data = self.connection.get_copy_data_async(&self.never_cancelled).await;
-        let data = data.context("PostgreSQL")?;
-        self.asked_at = None;
+        let data = self.receive().await?;
         match data.first() {
             Some(b'k') => Ok(Event::Keepalive(parse_keepalive_message(&data)?.wal_end)),
             Some(b'w') if data.len() > DATA_HEADER_BYTES => {
@@ -74,6 +85,23 @@ impl ChangeStream {
             }
             _ => bail!("PostgreSQL sent a message that is not part of logical replication"),
         }
+    }
+
+    /// The same for a physical stream, of which only the position matters.
+    pub async fn next_keepalive(&mut self) -> Result<Lsn> {
+        loop {
+            let data = self.receive().await?;
+            if data.first() == Some(&b'k') {
+                return Ok(parse_keepalive_message(&data)?.wal_end);
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    async fn receive(&mut self) -> Result<Bytes> {
+        let data = self.connection.get_copy_data_async(&self.never_cancelled).await.context("PostgreSQL")?;
+        self.asked_at = None;
+        Ok(data)
     }
 
     /// Lets PostgreSQL forget the transactions before `lsn`. With `wants_keepalive`, PostgreSQL answers with its position,

@@ -16,6 +16,23 @@ To hold every command would have been simpler. But `liana status` and the probes
 
 **Cost.** The first such commands after a start wait for a round trip to a leader, and for up to one tick more.
 
-## What is left
+## A leader that has missed the change too
 
-Any leader confirms, as promise 7 needs. If that leader has itself missed the change, the follower is where one that was cut off during the change is: an add without `ONCE` that waits for the heal keeps the shard that it was given. Only a check by the shard would end that.
+Any leader confirms, as promise 7 needs. If that leader has itself missed the change, the follower is where one that was cut off during the change is. After the heal it finds the shard's new primary before gossip brings it the config, and its adds got ids that were homed elsewhere.
+That was suspected by reading, and then shown in the simulator.
+
+**Fix.** The follower sees that the primary is away from the home that it has assumed, but cannot tell that from a failover. So it then sends the write as `ProposeIfHomed`, with [its assumption](../../core/protocol/src/peer/assumed_homes.rs). Each leader on the way, the primary's included, refuses it if a later config gives the shard another home.
+The follower tries again until it has that config too, and then answers `UNAVAILABLE`. The client's retry is placed anew. The message stores nothing, so it goes to any leader that knows format 14.
+
+| Option, none of them built | Why not |
+|---|---|
+| The shard checks the home as it applies the write. | Replicas adopt configs at different entries. |
+| A leader refuses new ids from any peer that has announced an earlier config. | A worker can forward a write after its node has announced the later one, and every change would hold up adds. |
+| The follower waits for the catalog, or for the primary's own leader. | Adds would then need those in every failover. |
+| The follower places the write again by itself. | A block's coordinator, and so its order among its connection's writes, can depend on the placement. |
+
+**Test.** `a_follower_whose_leader_has_missed_a_change_gives_no_id_that_is_homed_elsewhere`, for new and running followers, with and without `ONCE`. It catches *outdated-homes-trusted*.
+
+**Cost.** An add without a key now allocates its list of homes too. One that waits in its follower from before a change of its shard's home until the primary has moved gets `UNAVAILABLE`, where it was made.
+
+**What is left.** Until the primary has moved, the change is still under way, and a follower that lacks the config can give an id on that shard. The first reproduction stopped there, and still does so. `LOCATE` at a follower that is cut off names the old home, like any stale read.

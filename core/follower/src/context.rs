@@ -9,7 +9,7 @@ use liana_health::LagMeter;
 use liana_model::cluster::{Topology, Vitals};
 use liana_model::command::Command;
 use liana_model::{Key, NodeId, Now, ShardId, Version, Watermark};
-use liana_protocol::peer::{AdminProposal, Connections, Message, Proposal};
+use liana_protocol::peer::{AdminProposal, AssumedHomes, Connections, Message, Proposal};
 use liana_protocol::resp::Password;
 use liana_source::{CatalogWords, Choice, Contacts, HeartbeatRequests, LocalLeaders, Source};
 
@@ -333,15 +333,25 @@ impl PartitionContext {
         term: Option<u64>,
         command: Command,
         admin_password: Option<&Password>,
+        homes: Option<Box<AssumedHomes>>,
     ) -> u64 {
         let request = self.next_request();
         let proposal = Proposal { shard, origin: self.me, request, term, command };
         let message = match admin_password.cloned() {
             Some(password) => Message::ProposeAsAdmin(Box::new(AdminProposal { password, proposal })),
-            None => Message::Propose(proposal),
+            None => Message::proposing(
+                proposal,
+                homes,
+                self.source(shard).node().unwrap_or(self.me),
+                &self.connections,
+            ),
         };
         self.send(shard, &message);
         request
+    }
+
+    pub fn propose_barrier(&mut self, shard: ShardId) -> u64 {
+        self.propose(shard, None, Command::Barrier, None, None)
     }
 
     pub fn answer(&mut self, client: ClientId, content: AnswerContent) {

@@ -24,7 +24,7 @@ use liana_model::cluster::{Role, Topology};
 use liana_model::command::{Command, Outcome, Refusal};
 use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::{Map, Millis, NodeId, Now, ShardId};
-use liana_protocol::peer::{Connections, Health, Message, Primary, Proposal};
+use liana_protocol::peer::{AssumedHomes, Connections, Health, Message, Primary, Proposal};
 use liana_store::{Replica, ReplyAddress, Store};
 
 use crate::block_progress::BlockProgress;
@@ -153,25 +153,33 @@ impl Router {
     }
 
     /// Gives the proposal to the primary, or refuses it. `via` is the node that delivered it, and may be this one.
-    pub fn propose(&mut self, via: NodeId, proposal: Proposal) {
+    pub fn propose(&mut self, via: NodeId, proposal: Proposal, homes: Option<Box<AssumedHomes>>) {
         let shard = proposal.shard;
         let reply_to = ReplyAddress { via, origin: proposal.origin, request: proposal.request };
         if via != self.me {
             self.unanswered += 1;
         }
-        if let Err(refusal) = self.try_propose(reply_to, proposal) {
+        if let Err(refusal) = self.try_propose(reply_to, proposal, homes) {
             self.reply(shard, reply_to, Outcome::Refused(refusal));
         }
     }
 
-    fn try_propose(&mut self, reply_to: ReplyAddress, proposal: Proposal) -> Result<(), Refusal> {
+    fn try_propose(
+        &mut self,
+        reply_to: ReplyAddress,
+        proposal: Proposal,
+        homes: Option<Box<AssumedHomes>>,
+    ) -> Result<(), Refusal> {
         // A recovered catalog defines no new type until every shard has said which numbers it has stored.
         let write = proposal.command.as_write();
         if write.is_some_and(|write| self.store.may_reuse_type_number(proposal.shard, &write.operation)) {
             return Err(Refusal::TypesUnknown);
         }
         let primary = self.reachable_primary(proposal.shard).ok_or(Refusal::NoPrimary)?;
-        if proposal.term.is_some_and(|term| term != primary.term) {
+        // The follower sends the write again, by when it should have the later config.
+        if proposal.term.is_some_and(|term| term != primary.term)
+            || homes.as_ref().is_some_and(|it| it.are_outdated(&self.topology))
+        {
             return Err(Refusal::NoPrimary);
         }
         if primary.node == self.me {
@@ -197,7 +205,8 @@ impl Router {
             self.passed_delivery_at = Some(self.ticked_at);
         }
         *self.forwarded_to.entry(primary.node).or_default() += u64::from(reply_to.via != self.me);
-        self.connections.send(primary.node, &Message::Propose(proposal));
+        let message = Message::proposing(proposal, homes, primary.node, &self.connections);
+        self.connections.send(primary.node, &message);
         Ok(())
     }
 
@@ -229,7 +238,7 @@ impl Router {
         let is_current =
             self.store.replica(shard).is_some_and(|replica| replica.health(now) == Health::Current);
         if is_current && self.reachable_primary(shard).is_some() {
-            self.propose(self.me, proposal);
+            self.propose(self.me, proposal, None);
             return;
         }
         let replica = self.other_replica(shard, OutboxRequest::decode(request).attempt);

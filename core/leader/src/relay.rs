@@ -6,7 +6,7 @@
 
 use liana_model::command::{Outcome, Refusal};
 use liana_model::{NodeId, ShardId};
-use liana_protocol::peer::{DeliveryWatch, Message, Proposal, Relay, Relayed};
+use liana_protocol::peer::{AssumedHomes, DeliveryWatch, Message, Proposal, Relay, Relayed};
 
 use crate::forwarding::{OutboxRequest, Router};
 
@@ -40,11 +40,11 @@ impl Router {
     }
 
     /// Takes a proposal that `via` has sent on its own connection.
-    pub fn receive_proposal(&mut self, via: NodeId, proposal: Proposal) {
+    pub fn receive_proposal(&mut self, via: NodeId, proposal: Proposal, homes: Option<Box<AssumedHomes>>) {
         if via == proposal.origin {
             self.routes_back.remove(&(via, proposal.shard));
         }
-        self.propose(via, proposal);
+        self.propose(via, proposal, homes);
     }
 
     /// Passes the message on to the next leader of its route, or acts on it if this is the last. Returns a watch that has
@@ -59,7 +59,7 @@ impl Router {
         match (relay.route.get(index + 2).copied(), relay.message) {
             (None, Relayed::Propose(proposal)) => {
                 self.routes_back.insert((proposal.origin, proposal.shard), way_back());
-                self.propose(relay.route[0], proposal);
+                self.propose(relay.route[0], proposal, None);
             }
             (None, Relayed::DeliveryWatch(watch)) => {
                 self.routes_back.insert((relay.route[0], watch.shard), way_back());

@@ -4,7 +4,6 @@
 //! may only lack the newest entries. The follower therefore commits a barrier, as for a `FRESH` read, and asks again. A
 //! replica that has reached the barrier has every position that was given out before the command arrived.
 
-use liana_model::command::Command;
 use liana_model::{Millis, ShardId, Version};
 
 use crate::context::PartitionContext;
@@ -26,7 +25,7 @@ impl Barrier {
         if self.version.is_some() || is_awaited {
             return None;
         }
-        let request = context.propose(shard, None, Command::Barrier, None);
+        let request = context.propose_barrier(shard);
         self.requests.push(request);
         self.last_sent_at = Some(context.now.steady);
         Some(request)

@@ -11,7 +11,6 @@
 //! for a barrier too.
 
 use liana_health::Stage;
-use liana_model::command::Command;
 use liana_model::{Millis, Now, ShardId, Version, Watermark};
 
 use crate::context::PartitionContext;
@@ -81,7 +80,7 @@ impl FreshnessQueue {
             self.last_barrier.is_some_and(|(request, at)| request >= after && now.since(at) < BARRIER_AFTER)
         };
         if newest.is_some_and(|&(after, _)| !covered(after)) && context.source(shard).route(now).is_some() {
-            self.last_barrier = Some((context.propose(shard, None, Command::Barrier, None), now.steady));
+            self.last_barrier = Some((context.propose_barrier(shard), now.steady));
         }
         released
     }

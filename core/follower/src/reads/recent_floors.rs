@@ -7,7 +7,6 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use liana_model::command::Command;
 use liana_model::{Millis, Now, ShardId, Version};
 
 use crate::context::PartitionContext;
@@ -41,7 +40,7 @@ impl RecentFloors {
                 && context.source(shard).route(now).is_some()
         };
         for shard in context.active_shards.shards().filter(needs_barrier).collect::<Vec<_>>() {
-            context.propose(shard, None, Command::Barrier, None);
+            context.propose_barrier(shard);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use liana_model::ShardId;
 use liana_model::command::{Digest, Operation};
-use liana_protocol::resp::ObjectPlacement;
+use liana_protocol::resp::{ObjectPlacement, WriteRequest};
 
 use super::thread_state::ThreadState;
 use crate::job::{Placing, WantedHome};
@@ -29,7 +29,7 @@ impl NewIds {
         let topology = view.topology();
         let region = match placement {
             Some(ObjectPlacement::Near(id)) => {
-                self.homes.extend(once.map(|_| None));
+                self.homes.push(None);
                 return topology.shard_of(id);
             }
             Some(ObjectPlacement::Home(region)) => region,
@@ -37,19 +37,27 @@ impl NewIds {
         };
         thread.placement_counter = thread.placement_counter.wrapping_add(1);
         let choice = once.map_or(thread.placement_counter, |digest| u128::from_le_bytes(digest) as u64);
-        let home = WantedHome { region, choice, is_named: placement.is_some() };
+        let shard = if once.is_some() {
+            topology.shard_for_key(region, choice)
+        } else {
+            topology.shard_in(region, choice)
+        };
+        let home = WantedHome {
+            region,
+            choice,
+            is_named: placement.is_some(),
+            assumed: (shard, topology.home(shard)),
+        };
         self.lacks_home |= home.lacks_shard(topology);
-        if once.is_none() {
-            return topology.shard_in(region, choice);
-        }
         self.homes.push(Some(home));
-        topology.shard_for_key(region, choice)
+        shard
     }
 
     /// How the write is sent if all of its key shards are at home.
-    pub fn placing(&self, operation: &Operation) -> Placing {
+    pub fn placing(&self, request: &WriteRequest) -> Placing {
         let is_first_keyed = matches!(self.homes.first(), Some(Some(_)));
-        match operation {
+        match &request.operation {
+            _ if request.once.is_none() => Placing::Direct,
             Operation::Block(block) if is_first_keyed && block.0[0].is_new_id() => Placing::DirectByNewId,
             // A placement could turn a block of one shard into one that takes locks.
             Operation::Isolated(_) if self.homes.iter().any(Option::is_some) => Placing::DirectByNewId,

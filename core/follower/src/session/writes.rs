@@ -82,7 +82,7 @@ impl Session {
         let mut job = WriteJob {
             client: self.client,
             reply_id,
-            placing: new_ids.placing(&request.operation),
+            placing: new_ids.placing(&request),
             homes: new_ids.homes.into(),
             admin_password: self.admin_password_for(&request.operation),
             request,

@@ -6,7 +6,9 @@ use liana_model::block::{BlockWrite, digest_at_delegate};
 use liana_model::cluster::Topology;
 use liana_model::command::Operation;
 use liana_model::once::{Once, Placement, strong_digest};
+use liana_protocol::peer::{AssumedHomes, Primary};
 
+use crate::context::PartitionContext;
 use crate::job::{Path, Placing, WantedHome, WriteJob};
 
 impl WriteJob {
@@ -31,9 +33,9 @@ impl WriteJob {
         Operation::Place(Placement { key_shard: self.shard, key, shards, delegate })
     }
 
-    /// If a new id is bound for a shard that has left its region, proposes shards that are at home, and returns true.
+    /// If a new id of a write with a key is bound for a shard that has left its region, proposes shards that are at home, and returns true.
     pub(crate) fn propose_if_away(&mut self, topology: &Topology) -> bool {
-        if self.homes.is_empty() {
+        if self.homes.is_empty() || self.request.once.is_none() {
             return false;
         }
         if self.homes.iter().flatten().any(|home| home.lacks_shard(topology)) {
@@ -47,6 +49,9 @@ impl WriteJob {
             }
             Access::Single(_) => vec![self.shard],
         };
+        for (&shard, home) in shards.iter().zip(&mut self.homes) {
+            home.iter_mut().for_each(|home| home.assumed = (shard, topology.home(shard)));
+        }
         let at_home = |(&shard, home): (&ShardId, &Option<WantedHome>)| {
             home.map_or(shard, |home| topology.shard_at_home(home.region, shard, home.choice))
         };
@@ -56,6 +61,30 @@ impl WriteJob {
             self.placing = Placing::Proposed(proposed.into());
         }
         is_away
+    }
+
+    /// What the leaders must check, if the primary of a new id's shard is away from the home for which that was chosen. Fails
+    /// with a shard of which the follower itself knows by now that it has left.
+    #[inline]
+    pub(super) fn homes_in_doubt(
+        &self,
+        topology: &Topology,
+        context: &PartitionContext,
+    ) -> Result<Option<Box<AssumedHomes>>, ShardId> {
+        let mut homes = Vec::new();
+        for (shard, home) in self.homes.iter().flatten().map(|home| home.assumed) {
+            let is_away = |primary: Primary| {
+                usize::from(primary.node) >= topology.nodes().len()
+                    || topology.region_of(primary.node) != home
+            };
+            if context.route_status(shard).primary.is_some_and(is_away) {
+                if topology.home(shard) != home {
+                    return Err(shard);
+                }
+                homes.push((shard, home));
+            }
+        }
+        Ok((!homes.is_empty()).then(|| AssumedHomes { config: topology.version(), homes }.into()))
     }
 
     /// Moves the new ids to these shards. With none, an earlier attempt has fixed them where they are. Returns false if the

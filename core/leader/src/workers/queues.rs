@@ -80,6 +80,7 @@ impl Input {
         };
         let payload = match message {
             Message::Propose(proposal) => proposal.command.size(),
+            Message::ProposeIfHomed(proposal, _) => proposal.command.size(),
             Message::Relay(relay) => match &relay.message {
                 Relayed::Propose(proposal) => proposal.command.size(),
                 Relayed::Outcome { .. } | Relayed::DeliveryWatch(_) => 0,

@@ -62,6 +62,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         // A leader takes these only as a hint that it should ask the other leaders, if the cluster has keys.
         Epoch(_) | ConfigVersion(_) | ClusterConfig(_) => Ok(()),
         Propose(proposal) => authorize_proposal(from, proposal, || users.is_none()),
+        ProposeIfHomed(proposal, _) => authorize_proposal(from, proposal, || users.is_none()),
         ProposeAsAdmin(request) => authorize_proposal(from, &request.proposal, || is_admin(request, users)),
         Group { .. } | SharedHeartbeat(_) | DiskSpace { .. } | Outcome { .. } | ForwardingFailed { .. } => {
             Err(Forbidden::LeadersOnly)

@@ -9,7 +9,7 @@
 //! | Which followers work | `Attendance`, `Vitals` | `Followers`, `FollowersOf` |
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription`, `OpenLedger` | `Stream` |
 //! | Misses | `Fetch`, `Query`, `Hedge`, `ClosedQuery`, `HasSlack` | `Stream`, `HedgeAnswer` |
-//! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
+//! | Writes | `Propose`, `ProposeAsAdmin`, `ProposeIfHomed` | `Outcome`, `ForwardingFailed` |
 //! | Detecting old disks | `LastReported`, `SealedReminder`, `FurthestSeen`, `SeenInEarlierEra`, `FollowerAnswer` | `Seals`, `FurthestSeen`, `FollowerQuestion` |
 //! | Scans | `Scan`, `ScanType` | `Scanned`, `TypeScanned` |
 //! | The change feed | `ReadFeed` | `FeedPage`, `StampedFeedPage`, `FeedEnd`, `FeedRows` |
@@ -419,6 +419,8 @@ pub enum Message {
     /// A follower says whether nearly all of its requests come from clients that can wait, so that the leader need not wake
     /// for each packet. A new connection assumes that they do not. The driver handles this message, and the logic never sees it.
     HasSlack(bool),
+    /// As `Propose`, for a write with new ids. A leader refuses it if its own config shows that the homes are outdated.
+    ProposeIfHomed(Box<Proposal>, Box<super::AssumedHomes>),
 }
 
 impl From<SurveyAnswer> for Message {
@@ -431,6 +433,20 @@ impl From<SurveyAnswer> for Message {
 }
 
 impl Message {
+    /// The message that gives a proposal to the leader `to`. One of the last release is not told the `homes`.
+    #[inline]
+    pub fn proposing(
+        proposal: Proposal,
+        homes: Option<Box<super::AssumedHomes>>,
+        to: NodeId,
+        connections: &super::Connections,
+    ) -> Message {
+        match homes.filter(|_| connections.knows(to, Format::BOUNDED)) {
+            Some(homes) => Message::ProposeIfHomed(proposal.into(), homes),
+            None => Message::Propose(proposal),
+        }
+    }
+
     /// The message by which a node announces this config, or asks for a later one.
     pub fn announcing(version: ConfigVersion) -> Message {
         match version.history {
@@ -477,6 +493,7 @@ impl Message {
                 Relayed::Outcome { outcome, .. } => outcome.format().max(Format::EXACT),
                 Relayed::DeliveryWatch(_) => Format::EXACT,
             },
+            Message::ProposeIfHomed(proposal, _) => proposal.command.format().max(Format::BOUNDED),
             Message::HasSlack(_) | Message::AwaitsUnheardNode { .. } => Format::BOUNDED,
             _ => Format::EXACT,
         }

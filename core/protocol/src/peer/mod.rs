@@ -10,6 +10,7 @@
 //!  worker --> Connections --+--> Multiplexer --> Connections --> sockets, or the simulator's network
 //! ```
 
+mod assumed_homes;
 mod authorization;
 mod clock_exchange;
 mod codec;
@@ -30,6 +31,7 @@ pub mod timing;
 mod validation;
 mod visitor;
 
+pub use assumed_homes::AssumedHomes;
 pub use authorization::{Forbidden, authorize_follower};
 pub use codec::{Malformed, decode, decode_from_follower, encode, first_format_of};
 pub use config_delta::ConfigDelta;

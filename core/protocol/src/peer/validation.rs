@@ -21,6 +21,9 @@ use crate::resp::MAX_PATCH;
 pub(super) fn is_valid(message: &Message, topology: &Topology) -> bool {
     match message {
         Message::Propose(proposal) => is_valid_proposal(proposal, topology),
+        Message::ProposeIfHomed(proposal, assumed) => {
+            assumed.homes.len() <= liana_model::block::MAX_WRITES && is_valid_proposal(proposal, topology)
+        }
         Message::ProposeAsAdmin(request) => is_valid_proposal(&request.proposal, topology),
         Message::Query { queries, .. } => are_valid_queries(queries),
         Message::ClosedQuery { hedge, .. } => are_valid_queries(&hedge.queries),

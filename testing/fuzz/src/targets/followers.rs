@@ -109,7 +109,7 @@ fn with_eras(first: &Topology) -> Topology {
 fn other_message(random: &mut SmallRng, reports_positions: bool) -> Message {
     loop {
         match postcard::from_bytes(&random_message(random)).unwrap() {
-            Message::Propose(_) | Message::ProposeAsAdmin(_) => {}
+            Message::Propose(_) | Message::ProposeAsAdmin(_) | Message::ProposeIfHomed(..) => {}
             Message::FurthestSeen { .. }
             | Message::SeenInEarlierEra { .. }
             | Message::Subscribe { .. }

@@ -212,7 +212,7 @@ impl Environment {
             }
             events.push((from, ConnectionEvent::Message(message)));
         };
-        if self.duplicates_proposals && matches!(message, Message::Propose(_)) {
+        if self.duplicates_proposals && matches!(message, Message::Propose(_) | Message::ProposeIfHomed(..)) {
             deliver(message.clone());
         }
         deliver(message);

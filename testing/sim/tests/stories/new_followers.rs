@@ -37,34 +37,52 @@ fn a_new_follower_gives_ids_that_are_homed_by_the_leaders_config() -> Checked {
 
 /// The follower's region is cut off during the change, and the adds wait for the heal.
 #[test]
-#[ignore = "a known issue"]
-fn a_follower_whose_leader_has_missed_a_change_gives_ids_that_are_homed_by_it() -> Checked {
-    let mut setup = three_regions();
-    setup.spec.shards = 6;
-    let (mut cluster, _) = start_cluster(setup)?;
-    cluster.stop_modelling();
-    cluster.clients.allow_failures();
-    let first_config = cluster.world.topology().clone();
-    cluster.world.isolate(&FAR.nodes());
-    let next = first_config.edited(&[Edit::Home(SHARD, 1)]).unwrap().expect("the home changes");
-    cluster.run_for(5 * SECOND)?;
-    assert_eq!(cluster.admin(HOME.follower, &[b"CONFIG.SET", &next.encode()])?.code(), None);
-    cluster.run_for(5 * SECOND)?;
-    cluster.world.kill(FAR.follower);
-    cluster.world.restore_cluster_file(FAR.follower, first_config.clone());
-    cluster.world.start(FAR.follower)?;
-    cluster.run_for(500 * MS)?;
-    let add = |cluster: &mut Cluster| {
-        let client = cluster.connect(FAR.follower);
-        cluster.send_words(client, &["OBJ.ADD", "post", "x", "HOME", &first_config.regions()[0]])
-    };
-    let adds = [(); 8].map(|()| add(&mut cluster));
-    cluster.run_for(200 * MS)?;
-    cluster.world.reconnect_all();
+fn a_follower_whose_leader_has_missed_a_change_gives_no_id_that_is_homed_elsewhere() -> Checked {
+    for (is_new, has_key) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut setup = three_regions();
+        setup.spec.shards = 6;
+        let (mut cluster, _) = start_cluster(setup)?;
+        cluster.stop_modelling();
+        cluster.clients.allow_failures();
+        let first = cluster.world.topology().clone();
+        let next = first.edited(&[Edit::Home(SHARD, 1)]).unwrap().expect("the home changes");
+        let next = next.next_step(&Default::default(), usize::MAX).map(|moving| [next, moving]).unwrap();
+        cluster.world.isolate(&FAR.nodes());
+        for config in &next {
+            assert_eq!(cluster.admin(HOME.follower, &[b"CONFIG.SET", &config.encode()])?.code(), None);
+            cluster.run_for(SECOND)?;
+        }
+        cluster.run_for(5 * SECOND)?;
+        assert_eq!(cluster.world.primary_of(SHARD), Some(NEAR.leader));
+        if is_new {
+            cluster.world.kill(FAR.follower);
+            cluster.world.restore_cluster_file(FAR.follower, first.clone());
+            cluster.world.start(FAR.follower)?;
+            cluster.run_for(500 * MS)?;
+        }
+        let add = |cluster: &mut Cluster, number: u32| {
+            let (client, key) = (cluster.connect(FAR.follower), format!("key-{number}"));
+            let words = ["OBJ.ADD", "post", "x", "HOME", &first.regions()[0], "ONCE", &key];
+            cluster.send_words(client, &words[..if has_key { 7 } else { 5 }])
+        };
+        cluster.world.withhold_configs(FAR.leader);
+        cluster.world.withhold_configs(FAR.follower);
+        cluster.world.reconnect_all();
+        cluster.run_for(3 * SECOND)?;
+        let adds = Vec::from_iter((0..8).map(|number| add(&mut cluster, number)));
+        adds.iter().for_each(|&command| _ = cluster.keep_reply(command));
+        cluster.run_for(500 * MS)?;
+        cluster.world.release_configs(FAR.leader);
+        cluster.world.release_configs(FAR.follower);
 
-    for command in adds {
-        if let [Reply::Integer(id), ..] = *cluster.reply(command)?.parts() {
-            assert_eq!(next.placement(next.shard_of(id)).home, 0, "the defect: the id is homed elsewhere");
+        for (number, command) in (0..).zip(adds) {
+            let mut reply = cluster.reply(command)?;
+            if reply.code() == Some("UNAVAILABLE") {
+                let retry = add(&mut cluster, number);
+                reply = cluster.reply(retry)?;
+            }
+            let [Reply::Integer(id), ..] = *reply.parts() else { panic!("{reply:?}") };
+            assert_eq!(next[1].home(first.shard_of(id)), 0, "new: {is_new}, with a key: {has_key}");
         }
     }
     Ok(())

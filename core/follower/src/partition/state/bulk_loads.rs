@@ -9,7 +9,6 @@
 
 use std::collections::BTreeMap;
 
-use liana_model::command::Command;
 use liana_model::{Millis, ShardId, Version};
 
 use super::PartitionState;
@@ -87,7 +86,7 @@ impl PartitionState {
                 && context.source(shard).route(now).is_some()
         };
         for shard in Vec::from_iter(context.active_shards.shards().filter(needs_barrier)) {
-            let request = context.propose(shard, None, Command::Barrier, None);
+            let request = context.propose_barrier(shard);
             self.load_barriers
                 .insert(shard, LoadBarrier { load, request, sent_at: now.steady, committed: None });
         }

@@ -41,7 +41,7 @@ pub enum Urgency {
     Busy,
     /// It has committed entries to apply.
     Prompt,
-    /// Its prefetches and syncs are of no use until it hears from other leaders, or sends to them.
+    /// Its prefetches are of no use until it hears from other leaders that their entries are committed.
     Patient,
 }
 
@@ -128,7 +128,7 @@ impl RunQueue {
         self.state.lock().take(room, Instant::now())
     }
 
-    /// Leaves the result of a prefetch or a sync in the worker's mailbox until the next beat. Returns false if it must be offered now.
+    /// Leaves the result of a prefetch in the worker's mailbox until the next beat. Returns false if it must be offered now.
     pub fn put_off(&self, worker: usize) -> bool {
         let state = &mut *self.state.lock();
         let entry = &mut state.workers[worker];

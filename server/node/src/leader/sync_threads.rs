@@ -104,7 +104,6 @@ pub fn confirm_syncs(scheduler: &Scheduler, unconfirmed: Receiver<Unconfirmed>) 
                 SyncRequest::Everything { done } => _ = done.send(()),
             }
         }
-        workers.retain(|&worker| !node.run_queue.put_off(worker));
         let work = workers.into_iter().map(|worker| (worker, 0));
         // A round on this thread would delay a sync that is waiting.
         if unconfirmed.is_empty() {

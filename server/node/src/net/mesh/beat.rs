@@ -6,7 +6,7 @@
 //!
 //! | Peers | Can wait if | Are read |
 //! |---|---|---|
-//! | Leaders | their packets are being [paced](crate::pacing) anyway | [twice in each gap](ReadBeats) |
+//! | Leaders | their packets are being [paced](crate::pacing) anyway | [about four times in each gap](ReadBeats) |
 //! | Followers | they [say so](Message::HasSlack) | once a millisecond |
 //!
 //! Every other connection wakes the leader at once, so a single write or a client in a loop is not slowed.
@@ -30,8 +30,8 @@ const WINDOW: Millis = 300;
 const MIN_CONNECTIONS: usize = 3;
 /// A follower's own beat leaves about two milliseconds of a proxy's tick for the miss, and the disk needs one of them.
 const FOLLOWERS_PERIOD: Millis = 1;
-/// Fewer packets for a beat would save too little to be worth any delay of a miss.
-const FOLLOWERS_PACKETS_PER_BEAT: u64 = 2;
+/// Fewer packets for a beat would save too little to be worth any delay.
+const PACKETS_PER_BEAT: u64 = 2;
 const EVENTS_PER_POLL: usize = 1024;
 
 pub struct Beats {
@@ -87,19 +87,9 @@ impl Mesh {
                 is_busy(it.packets_sent, it.pacer.gap().max(log.gap()), window, it.is_on_beat)
             };
             let leaders = self.keys_of(Role::Leader, |it| log.gap() > 0 && is_paced(it));
-            self.place(&mut beats.leaders, Role::Leader, leaders, now);
-
-            let mut followers = self.keys_of(Role::Follower, |it| it.has_slack);
-            let packets = followers.iter().map(|&key| self.connections[key].packets_received).sum::<u64>();
-            if !is_busy(
-                packets / FOLLOWERS_PACKETS_PER_BEAT,
-                FOLLOWERS_PERIOD,
-                window,
-                beats.followers.next.is_some(),
-            ) {
-                followers.clear();
-            }
-            self.place(&mut beats.followers, Role::Follower, followers, now);
+            self.place(&mut beats.leaders, (Role::Leader, log.period()), leaders, window, now);
+            let followers = self.keys_of(Role::Follower, |it| it.has_slack);
+            self.place(&mut beats.followers, (Role::Follower, FOLLOWERS_PERIOD), followers, window, now);
             self.connections.iter_mut().for_each(|(_, it)| (it.packets_sent, it.packets_received) = (0, 0));
         }
         self.poll_if_due(&mut beats.leaders, now, || log.after(now));
@@ -113,9 +103,18 @@ impl Mesh {
         self.connections.iter().filter(|(_, it)| has_role(it) && is_chosen(it)).map(|(key, _)| key).collect()
     }
 
-    /// Puts the `chosen` connections on the beat if there are enough, and takes the role's others off it.
-    fn place(&mut self, beat: &mut Beat, role: Role, chosen: Vec<usize>, now: Millis) {
-        let has_beat = chosen.len() >= MIN_CONNECTIONS;
+    /// Puts the `chosen` connections on the beat if they have enough packets for its period, and takes the role's others off it.
+    fn place(
+        &mut self,
+        beat: &mut Beat,
+        (role, period): (Role, Millis),
+        chosen: Vec<usize>,
+        window: Millis,
+        now: Millis,
+    ) {
+        let packets: u64 = chosen.iter().map(|&key| self.connections[key].packets_received).sum();
+        let has_beat = chosen.len() >= MIN_CONNECTIONS
+            && is_busy(packets / PACKETS_PER_BEAT, period, window, beat.next.is_some());
         beat.next = has_beat.then(|| beat.next.unwrap_or(now));
         for key in self.keys_of(role, |_| true) {
             let (connection, fits) =

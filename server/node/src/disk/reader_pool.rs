@@ -7,9 +7,10 @@
 //!
 //! This pool therefore counts the readers that are *runnable*, which means neither idle nor waiting for the disk, as
 //! Linux's concurrency-managed workqueues do. It wakes another reader only if none is runnable, or if a backlog has
-//! built up for each runnable reader. The reader that went idle last is woken first, because its caches are warmest.
+//! built up for each runnable reader. The idle reader with the lowest number is woken first. So the same few readers do
+//! nearly all the work, even after a burst, and they are the ones with warm caches and with buffers that io_uring has registered.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use liana_table_io::WaitObserver;
@@ -26,6 +27,7 @@ pub struct ReaderPool<T> {
 /// One reader's end of the queue. Its iterator sleeps until there is a batch for that reader.
 pub struct Batches<T> {
     shared: Arc<Shared<T>>,
+    number: usize,
     wake: Arc<Condvar>,
 }
 
@@ -35,21 +37,30 @@ struct Shared<T> {
 
 struct State<T> {
     queue: VecDeque<T>,
-    /// The condition variables on which idle readers sleep, with the most recently idle last.
-    idle: Vec<Arc<Condvar>>,
+    /// The condition variables on which idle readers sleep, by the readers' numbers.
+    idle: BTreeMap<usize, Arc<Condvar>>,
+    readers: usize,
     runnable: usize,
     is_closed: bool,
 }
 
 impl<T> ReaderPool<T> {
     pub fn new() -> Self {
-        let state = State { queue: VecDeque::new(), idle: Vec::new(), runnable: 0, is_closed: false };
+        let state = State {
+            queue: VecDeque::new(),
+            idle: BTreeMap::new(),
+            readers: 0,
+            runnable: 0,
+            is_closed: false,
+        };
         ReaderPool { shared: Arc::new(Shared { state: Mutex::new(state) }) }
     }
 
     pub fn add_reader(&self) -> Batches<T> {
-        self.shared.state.lock().runnable += 1;
-        Batches { shared: self.shared.clone(), wake: Arc::default() }
+        let mut state = self.shared.state.lock();
+        state.runnable += 1;
+        state.readers += 1;
+        Batches { shared: self.shared.clone(), number: state.readers, wake: Arc::default() }
     }
 
     pub fn push(&self, batch: T) {
@@ -74,7 +85,7 @@ impl<T> State<T> {
 
     /// Returns false if no reader is idle.
     fn wake_one(&mut self) -> bool {
-        let Some(reader) = self.idle.pop() else { return false };
+        let Some((_, reader)) = self.idle.pop_first() else { return false };
         self.runnable += 1;
         reader.notify_one();
         true
@@ -95,7 +106,7 @@ impl<T> Iterator for Batches<T> {
         let mut state = self.shared.state.lock();
         while state.queue.is_empty() && !state.is_closed {
             state.runnable -= 1;
-            state.idle.push(self.wake.clone());
+            state.idle.insert(self.number, self.wake.clone());
             // `parking_lot` has no spurious wake-ups, so the thread that woke this reader has counted it as runnable.
             self.wake.wait(&mut state);
         }
@@ -158,6 +169,27 @@ mod tests {
             wait_until_idle(&pool);
             assert_eq!(push_quick_task(&pool).recv().unwrap(), first);
         }
+    }
+
+    #[test]
+    fn the_same_reader_has_the_light_load_after_a_burst() {
+        let pool = pool_of(2);
+        let first = push_quick_task(&pool).recv().unwrap();
+        wait_until_idle(&pool);
+        let (started, has_started) = channel();
+        let disks = [(); 2].map(|()| {
+            let ((finish, disk), started) = (channel::<()>(), started.clone());
+            pool.push(Box::new(move || _ = liana_table_io::waiting(|| (started.send(()), disk.recv()))));
+            has_started.recv().unwrap();
+            finish
+        });
+        for (idle, disk) in (1..).zip(disks) {
+            drop(disk);
+            while pool.shared.state.lock().idle.len() < idle {
+                thread::yield_now();
+            }
+        }
+        assert_eq!(push_quick_task(&pool).recv().unwrap(), first);
     }
 
     #[test]

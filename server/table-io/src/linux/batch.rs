@@ -129,7 +129,7 @@ pub struct BlockRead {
 
 impl BlockRead {
     fn cached<'a>(&self, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
-        let buffer = (!self.table.is_direct()).then(|| self.fit(buffer))?;
+        let buffer = self.fit(buffer);
         self.table.read_cached(self.offset, buffer).then_some(buffer)
     }
 
@@ -141,10 +141,7 @@ impl BlockRead {
     }
 
     fn fit<'a>(&self, buffer: &'a mut Vec<u8>) -> &'a mut [u8] {
-        if buffer.len() < self.length {
-            buffer.reserve((2 * PAGE).saturating_sub(buffer.len()));
-            buffer.resize(self.length, 0);
-        }
+        buffer.resize(self.length.max(buffer.len()), 0);
         &mut buffer[..self.length]
     }
 }
@@ -155,14 +152,14 @@ pub fn read_cached<T>(
     mut reads: impl Iterator<Item = (BlockRead, T)>,
     mut visit: impl FnMut(T, &[u8]) -> bool,
 ) -> bool {
-    let mut buffer = Vec::new();
+    let mut buffer = Vec::with_capacity(2 * PAGE);
     reads.all(|(read, tag)| read.cached(&mut buffer).is_some_and(|bytes| visit(tag, bytes)))
 }
 
 /// Visits the bytes of each read with its tag, in any order, until `visit` returns false. Those that are not in the page
 /// cache are submitted together. A read that fails is not visited.
 pub fn read_each<T>(reads: impl Iterator<Item = (BlockRead, T)>, mut visit: impl FnMut(T, &[u8]) -> bool) {
-    let (mut buffer, mut uncached) = (Vec::new(), VecDeque::with_capacity(reads.size_hint().1.unwrap_or(0)));
+    let (mut buffer, mut uncached) = (Vec::with_capacity(2 * PAGE), VecDeque::new());
     for (read, tag) in reads {
         let Some(bytes) = read.cached(&mut buffer) else {
             uncached.push_back((read, tag));
@@ -199,7 +196,6 @@ fn read_some<T>(
         reads.iter().take_while(|(read, _)| ring.queue(&read.table, read.offset, read.length)).count();
     waiting(|| ring.run());
     for (number, (read, tag)) in reads.drain(..count).enumerate() {
-        ring.prefetch(number + 1);
         if let Some(bytes) = ring.finished_bytes(number, read.offset, read.length) {
             visit(tag, bytes);
         }

@@ -12,7 +12,6 @@ mod gaps;
 mod gets;
 mod memtable;
 mod open_tables;
-mod prefetch;
 mod queue_depth;
 mod refusals;
 mod ring;

@@ -10,10 +10,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use io_uring::{IoUring, opcode, types};
 use rustix::io::Errno;
 
-use super::prefetch::prefetch;
 use super::queue_depth::QUEUE_DEPTH;
 use super::refusals::{Submitter, read_all};
-use super::table::{AlignedBuffer, PAGE, Table, copy_from};
+use super::table::{AlignedBuffer, Table, copy_from};
 
 /// The maximum number of reads in one batch. Any further read blocks.
 const MAX_READS: usize = 256;
@@ -177,15 +176,6 @@ impl Ring {
         let read = &self.reads[..self.finished][number];
         let bytes = &self.memory.bytes()[read.buffer_offset..][..read.bytes_read];
         bytes.get((offset - read.sectors.start) as usize..)?.get(..length)
-    }
-
-    /// The disk's bytes are in no cache of the processor, and a block is too short for it to foresee their use.
-    pub fn prefetch(&mut self, number: usize) {
-        if let Some(read) = self.reads.get(number) {
-            self.memory.bytes()[read.buffer_offset..][..read.bytes_read.min(PAGE)]
-                .chunks(256)
-                .for_each(prefetch);
-        }
     }
 
     /// Forgets the batch, and releases its tables.

@@ -7,11 +7,11 @@ use std::ops::Range;
 
 use super::filter::{KeyBits, Partition, Probe};
 use super::levels::{Levels, LiveTable};
+use super::prefetch::prefetch;
 use super::sort_key::SortKey;
 use super::summary::Summary;
 use super::super_version::filter_hash;
 use super::tombstones::Cover;
-use crate::linux::prefetch::prefetch;
 
 /// A table whose filter matches the wanted key, or whose range tombstones cover it.
 pub struct Candidate<'a> {

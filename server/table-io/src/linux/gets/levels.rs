@@ -2,14 +2,14 @@
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
+use super::prefetch::prefetch;
 use super::sort_key::{ByLastKey, HasLastKey, SortKey};
 use super::summary::Summary;
 use super::super_version::{Listing, SuperVersion};
 use crate::linux::open_tables;
-use crate::linux::prefetch::{prefetch, prefetch_shared};
 use crate::linux::table::Table;
 
 #[derive(Default)]
@@ -31,8 +31,6 @@ struct Shared {
     path: PathBuf,
     /// RocksDB's own open file. The reference is weak so that a deleted table frees its space at once.
     file: Mutex<Weak<Table>>,
-    /// Where that file is, or was. It is only prefetched.
-    file_address: AtomicPtr<Table>,
     is_claimed: AtomicBool,
     /// `None` if loading has failed. The next version then tries again.
     summary: OnceLock<Option<Summary>>,
@@ -82,7 +80,7 @@ impl HasLastKey for LiveTable {
 impl LiveTable {
     #[inline]
     pub fn prefetch_summary(&self) {
-        prefetch(&*self.shared);
+        prefetch(&self.shared.summary);
     }
 
     /// A summary takes milliseconds to load, so this loads it only if `may_load`, which it then clears.
@@ -109,19 +107,11 @@ impl LiveTable {
         is_first
     }
 
-    pub fn prefetch_file(&self) {
-        // A lock would wait for the earlier prefetches, so the address is kept outside it.
-        prefetch_shared(self.shared.file_address.load(Relaxed));
-    }
-
     /// Returns `None` if RocksDB does not have the table open.
     pub fn file(&self) -> Option<Arc<Table>> {
         let mut known = self.shared.file.lock().expect("no holder panics");
-        known.upgrade().or_else(|| {
-            let file = open_tables::find(&self.shared.path)?;
-            *known = Arc::downgrade(&file);
-            self.shared.file_address.store(Arc::as_ptr(&file).cast_mut(), Relaxed);
-            Some(file)
-        })
+        known
+            .upgrade()
+            .or_else(|| open_tables::find(&self.shared.path).inspect(|it| *known = Arc::downgrade(it)))
     }
 }

@@ -12,6 +12,7 @@ mod block_index;
 mod candidates;
 mod filter;
 mod levels;
+mod prefetch;
 mod scan;
 mod search;
 mod sort_key;

@@ -7,10 +7,10 @@ use super::block::{Block, Extent, Row, Unpacker};
 use super::block_index::{BlockIndex, Cursor};
 use super::candidates::{Candidate, Get, find_candidates};
 use super::levels::Levels;
+use super::prefetch::prefetch;
 use super::sort_key::SortKey;
 use crate::VisitValue;
 use crate::linux::batch::{BlockRead, read_cached, read_each};
-use crate::linux::prefetch::prefetch;
 use crate::linux::ring::MAX_READ_BYTES;
 
 /// Neighbouring blocks are read together, up to this size. An id's object and lists lie side by side, and are often missed
@@ -28,7 +28,6 @@ pub enum Disk {
 struct Descent<'a, 'b> {
     get: Get<'a>,
     candidate: &'b Candidate<'a>,
-    table_number: u64,
     index: &'a BlockIndex,
     cursor: Cursor,
 }
@@ -80,8 +79,7 @@ impl<'a> Search<'a> {
     pub fn run(self, answers: &mut Answers) {
         let Search { levels, snapshot, disk, mut gets } = self;
         let candidates = find_candidates(levels, snapshot, disk == Disk::Read, &mut gets);
-        let (mut unpacker, mut scratch) =
-            (Unpacker::new(MAX_READ_BYTES), Vec::with_capacity(2 * SortKey::EXACT_BYTES));
+        let (mut unpacker, mut scratch) = (Unpacker::new(MAX_READ_BYTES), Vec::new());
         // A further round is needed only where a filter was wrong, or a row is newer than the snapshot.
         while !gets.is_empty() && answers.wants_more() {
             let mut descents = Vec::with_capacity(gets.len());
@@ -117,7 +115,7 @@ impl<'a> Search<'a> {
 impl Descent<'_, '_> {
     /// The table's number and the block's offset, once the cursor is at a data block.
     fn block(&self) -> (u64, u64) {
-        (self.table_number, self.cursor.extent.offset)
+        (self.candidate.table.listing.number, self.cursor.extent.offset)
     }
 }
 
@@ -125,7 +123,7 @@ impl Descent<'_, '_> {
 fn join_reads<'a, 'b, 'c>(
     mut descents: &'c [Descent<'a, 'b>],
 ) -> impl Iterator<Item = (BlockRead, (u64, &'c [Descent<'a, 'b>]))> {
-    let runs = (0..descents.len()).map_while(move |_| {
+    let runs = std::iter::from_fn(move || {
         let (table, offset) = descents.first()?.block();
         let mut end = descents[0].cursor.extent.end();
         let joined = descents.iter().take_while(|next| {
@@ -155,8 +153,7 @@ impl<'a> Get<'a> {
             if candidate.may_have_row {
                 let index = candidate.summary.blocks.as_ref().expect("a table with a filter has blocks");
                 prefetch(index.node(index.root()));
-                let table_number = candidate.table.listing.number;
-                return Some(Descent { get: self, candidate, table_number, index, cursor: index.root() });
+                return Some(Descent { get: self, candidate, index, cursor: index.root() });
             }
             if let Verdict::Answer(value) = candidate.decide(Row::Missing) {
                 answers.give(self.at, value);
@@ -192,13 +189,10 @@ impl Candidate<'_> {
 /// Moves every cursor down to its data block.
 fn find_blocks(descents: &mut [Descent]) {
     for _ in 0..descents.iter().map(|it| it.cursor.height).max().unwrap_or(0) {
-        for Descent { get, candidate, index, cursor, .. } in
-            descents.iter_mut().filter(|it| it.cursor.height > 0)
-        {
+        for Descent { get, index, cursor, .. } in descents.iter_mut().filter(|it| it.cursor.height > 0) {
             *cursor = index.descend(*cursor, get.key);
-            match cursor.height {
-                0 => candidate.table.prefetch_file(),
-                _ => prefetch(index.node(*cursor)),
+            if cursor.height > 0 {
+                prefetch(index.node(*cursor));
             }
         }
     }

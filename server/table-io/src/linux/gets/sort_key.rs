@@ -1,6 +1,6 @@
 //! Keys in a form that is compared without following a pointer.
 
-use crate::linux::prefetch::prefetch;
+use super::prefetch::prefetch;
 
 /// A key's first bytes as big-endian words, and its length. Two of these sort as their keys do, provided that one of the
 /// keys has at most [`SortKey::EXACT_BYTES`].

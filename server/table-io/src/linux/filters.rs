@@ -42,7 +42,7 @@ mod tests {
             (0..KEYS).for_each(|key| db.put(key.to_be_bytes(), [0; 32]).unwrap());
             db.flush().unwrap();
         }
-        assert_eq!(property(&db, "filter block size") * 8 / (2 * KEYS), 16);
+        assert_eq!(property(&db, "filter block size") * 8 / (2 * KEYS), 24);
         db.compact_range::<&[u8], &[u8]>(None, None);
         assert_eq!(property(&db, "filter block size") * 8 / KEYS, 10);
         assert!(property(&db, "# data blocks") > KEYS / 10);

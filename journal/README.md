@@ -97,6 +97,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Reading a graph that is far larger than memory](disk-reads.md): batches of direct reads beneath RocksDB.
 - [Answering gets from summaries of RocksDB's tables](table-summaries.md): a reader of our own, compared with a hash index over rows.
 - [A miss on the leader](misses-on-the-worker.md): the worker reads the page cache itself, and the disk job turned out to be bound by its reads.
+- [A cold miss on a deep store](cold-misses.md): a scan of our own, why io_uring started hundreds of threads, and a missed target.
 - [One budget for the log's entries](log-memory.md): what does not fit is read again, and uncommitted entries get only half.
 - [One memory budget for each node](memory-budget.md): most of the excess was freed memory that the allocator kept.
 - [A graph ten times as large as the memory](big-graph.md): 30 GB for half an hour, indexes that outgrew their memory, and a missed target.

@@ -7,7 +7,7 @@
 //! node's clock, so all of a node's series keep step, and one wait does not come on top of another:
 //!
 //! ```text
-//!   ... read, sync ... read, entries, packets ......... read, sync ... read, entries, packets ...
+//!   ... sync ....... entries, packets ....... sync ....... entries, packets ...
 //! ```
 
 use liana_model::cluster::{Role, Survive, Topology};
@@ -18,10 +18,8 @@ const GAPS_PER_ROUND_TRIP: Millis = 4;
 const MAX_GAP: Millis = 20;
 /// This many events may follow the first without a gap, so that a single write never waits.
 const BURST: Millis = 3;
-/// How long the workers are allowed for their part of a beat, before the packets leave or the sync begins without it.
+/// How long the workers are allowed for their part of a beat, before the packets leave without it.
 const WORKER_TIME: Millis = 2;
-/// With half as many reads, a write took 3% to 8% longer.
-const READS_PER_GAP: Millis = 4;
 /// What a sync is allowed beyond twice its first step, for the clock's resolution and three threads' wake-ups.
 const SYNC_MARGIN: Millis = 3;
 
@@ -56,12 +54,8 @@ impl Pacer {
         Pacer { gap: commit_gap(topology, me), ..Pacer::default() }
     }
 
-    pub fn gap(&self) -> Millis {
-        self.gap
-    }
-
-    pub fn lead(&self) -> Millis {
-        self.lead
+    pub fn has_gap(&self) -> bool {
+        self.gap > 0
     }
 
     /// Like [`Pacer::wait`], but while the workers are still making this beat's entries, the packet waits a little for them.
@@ -85,38 +79,6 @@ impl Pacer {
     pub fn note(&mut self, now: Millis) {
         let beat = round_down(now + self.lead, self.gap);
         self.full_at = self.full_at.clamp(beat, beat + BURST * self.gap) + self.gap;
-    }
-}
-
-/// The times at which a leader reads its busy peers: just before the sync and the entries, for which most of what arrives would have
-/// to wait anyway, and at least once in each [period](ReadBeats::period), because the rest may be the end of a write.
-#[derive(Clone, Copy, Default)]
-pub struct ReadBeats {
-    gap: Millis,
-    /// The [lead](Pacer::lead) of the syncs.
-    pub sync_lead: Millis,
-}
-
-impl ReadBeats {
-    pub fn new(topology: &Topology, me: NodeId) -> ReadBeats {
-        ReadBeats { gap: commit_gap(topology, me), sync_lead: 0 }
-    }
-
-    /// It is 0 if there are no beats, because a commit need not cross regions.
-    pub fn gap(self) -> Millis {
-        self.gap
-    }
-
-    pub fn period(self) -> Millis {
-        self.gap.div_ceil(READS_PER_GAP).max(1)
-    }
-
-    /// The first beat after `now`.
-    pub fn after(self, now: Millis) -> Millis {
-        let next = |lead| round_down(now + lead, self.gap) + self.gap - lead;
-        // A new config may have ended the pacing since the connections were placed.
-        let left = (next(0).min(next(self.sync_lead + WORKER_TIME)) - now).max(1);
-        now + left.div_ceil(left.div_ceil(self.period()))
     }
 }
 
@@ -174,14 +136,6 @@ mod tests {
         (0..=BURST).for_each(|_| pacer.note(105));
         let waits = |expects_more| [119, 120, 121, 122].map(|now| pacer.wait_for_packet(now, expects_more));
         assert_eq!([waits(false), waits(true)], [[1, 0, 0, 0], [1, 2, 1, 0]]);
-    }
-
-    #[test]
-    fn peers_are_read_before_each_sync_with_each_entry_and_evenly_in_between() {
-        let beats = ReadBeats { gap: 20, sync_lead: 5 };
-        let times = std::iter::successors(Some(0), |&now| Some(beats.after(now)));
-        assert_eq!(Vec::from_iter(times.take(7)), [0, 5, 9, 13, 17, 20, 25]);
-        assert_eq!(ReadBeats::default().after(7), 8);
     }
 
     #[test]

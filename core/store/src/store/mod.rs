@@ -131,8 +131,6 @@ pub struct Store {
     receiving_snapshots: BTreeSet<ShardId>,
     awaiting_step_build: BTreeSet<ShardId>,
     awaiting_log_memory: BTreeSet<ShardId>,
-    /// The replicas whose last flush left committed entries unapplied.
-    behind_commits: BTreeSet<ShardId>,
     /// The number of the latest sync that the store has asked for.
     sync: u64,
     /// The number of the latest sync that is done, and the wait for those that are not.
@@ -205,7 +203,6 @@ impl Store {
             receiving_snapshots: BTreeSet::new(),
             awaiting_step_build: BTreeSet::new(),
             awaiting_log_memory: BTreeSet::new(),
-            behind_commits: BTreeSet::new(),
             sync: 0,
             synced: 0,
             sync_wait: Wait::default(),
@@ -370,11 +367,6 @@ impl Store {
         !self.needs_flush.is_empty() && self.needs_flush.is_subset(&self.large_entry_turn.waiting)
     }
 
-    /// Whether some committed entry waits to be applied. If none does, the results of prefetches are not needed yet.
-    pub fn has_unapplied_commits(&self) -> bool {
-        self.behind_commits.iter().any(|shard| self.replicas.contains_key(shard))
-    }
-
     /// Whether a flush has left work that followers may be waiting for. A recovering replica does not count: it has
     /// just started, and followers will not use it until it has caught up.
     pub fn has_apply_backlog(&self) -> bool {
@@ -437,7 +429,6 @@ impl Store {
         let context = &mut Context { now, connections, batch: &mut self.batch, events: &mut self.events };
         self.large_entry_turn.waiting.remove(&shard);
         self.may_have_synced.insert(shard);
-        self.behind_commits.remove(&shard);
         let allowances = &self.disk_space.feed_allowances;
         if replica.flush(sync, &mut self.prefetches, &mut self.large_entry_turn, allowances, context)? {
             self.sync = self.sync.max(sync);
@@ -452,7 +443,6 @@ impl Store {
             (&mut self.receiving_snapshots, replica.is_receiving_snapshot()),
             (&mut self.awaiting_step_build, replica.awaits_step_build()),
             (&mut self.awaiting_log_memory, replica.awaits_log_memory()),
-            (&mut self.behind_commits, replica.has_unapplied_commits()),
             (&mut self.needs_flush, replica.is_busy()),
         ] {
             if belongs {

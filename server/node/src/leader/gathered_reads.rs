@@ -3,16 +3,12 @@
 //! A batch costs a wake-up, and a system call and another wake-up each time that it waits for the disk, however few reads
 //! it has. Without joining, a leader would therefore pay more for a miss the more workers it had.
 
-use std::time::{Duration, Instant};
-
 use liana_leader::{JointRead, Lane, ReadBatch};
 use liana_store::engine::Engine;
 use parking_lot::{Mutex, RwLock};
 
 use super::disk_queues::{DiskSenders, Reads};
 use super::shared::LeaderNode;
-
-const MAX_WAIT: Duration = Duration::from_millis(3);
 
 pub struct GatheredReads {
     /// It is dropped when the node stops, so that the disk threads end.
@@ -25,8 +21,6 @@ struct Gathered {
     /// How many writes the worker had made when the batch took its snapshot, if the engine had them all.
     writes: Option<u64>,
     batch: ReadBatch,
-    /// Until when it may wait for the batches of other rounds.
-    due: Option<Instant>,
 }
 
 impl GatheredReads {
@@ -34,36 +28,24 @@ impl GatheredReads {
         GatheredReads { disk: RwLock::new(Some(disk)), batches: Mutex::default() }
     }
 
-    /// Must be called straight after the flush that has returned the batches. `is_awaited` says whether a committed entry
-    /// may be waiting for them.
-    pub fn add(&self, node: &LeaderNode, worker: usize, batches: Vec<ReadBatch>, is_awaited: bool) {
+    /// Must be called straight after the flush that has returned the batches.
+    pub fn add(&self, node: &LeaderNode, worker: usize, batches: Vec<ReadBatch>) {
         if !batches.is_empty() {
             let writes = node.write_queues[worker].finished_writes();
-            let due = (!is_awaited).then(|| Instant::now() + MAX_WAIT);
-            self.batches.lock().extend(batches.into_iter().map(|batch| Gathered {
-                worker,
-                writes,
-                batch,
-                due,
-            }));
+            self.batches.lock().extend(batches.into_iter().map(|batch| Gathered { worker, writes, batch }));
         }
     }
 
-    /// Hands what has been gathered to the disk threads. If another round is coming, prefetches that nothing awaits are left to it.
-    pub fn submit(&self, node: &LeaderNode, is_round_coming: bool) {
-        let may_wait = |it: &Gathered| {
-            is_round_coming
-                && matches!(it.batch, ReadBatch::Prefetch(_))
-                && it.due.is_some_and(|due| Instant::now() < due)
-        };
-        let mut batches = Vec::from_iter(self.batches.lock().extract_if(.., |it| !may_wait(it)));
+    /// Hands all that has been gathered to the disk threads.
+    pub fn submit(&self, node: &LeaderNode) {
+        let mut batches = std::mem::take(&mut *self.batches.lock());
         let Some(disk) = &*self.disk.read() else { return };
         // Clients wait for the misses, so those go first.
         batches.sort_by_key(|it| !matches!(it.batch, ReadBatch::Items(_)));
         let may_join = disk.has_io_uring && batches.iter().any(|it| it.worker != batches[0].worker);
         let snapshot = may_join.then(|| node.rocks.snapshot());
         let mut groups: Vec<(Vec<usize>, JointRead)> = Vec::new();
-        for Gathered { worker, writes, batch, .. } in batches {
+        for Gathered { worker, writes, batch } in batches {
             // This is asked after the snapshot was taken, which thus has the same rows of this worker as the batch's own.
             let is_unchanged = || writes.is_some() && writes == node.write_queues[worker].finished_writes();
             let Some(snapshot) = snapshot.as_ref().filter(|_| batch.lane() == Lane::Quick && is_unchanged())

@@ -23,8 +23,7 @@ use super::worker_set::{GUEST_ROOM, WorkerSet};
 use crate::clock::{self, DEFERRED_WORK_DELAY, Ticker};
 use crate::disk::ProofFile;
 use crate::mutex::lock;
-use crate::net::{Beats, Mesh};
-use crate::pacing::ReadBeats;
+use crate::net::{Beat, Mesh};
 use crate::vitals;
 
 /// Once the network thread is half busy, it runs only the rounds that take no longer than waking a runner would.
@@ -35,8 +34,7 @@ pub struct Network<'a> {
     node: &'a LeaderNode<'a>,
     dispatcher: Dispatcher,
     mesh: Mesh,
-    beats: Beats,
-    read_beats: ReadBeats,
+    beat: Beat,
     proof: Option<&'a mut ProofFile>,
     generation: Option<GenerationWatch>,
     keys: Option<KeyWatch>,
@@ -79,7 +77,7 @@ impl<'a> Network<'a> {
     pub fn new(
         node: &'a LeaderNode,
         mut dispatcher: Dispatcher,
-        (mut mesh, beats): (Mesh, Beats),
+        (mut mesh, beat): (Mesh, Beat),
         proof: Option<&'a mut ProofFile>,
         generation: Option<GenerationWatch>,
     ) -> Self {
@@ -90,8 +88,7 @@ impl<'a> Network<'a> {
             node,
             dispatcher,
             mesh,
-            beats,
-            read_beats: ReadBeats::default(),
+            beat,
             proof,
             generation,
             keys,
@@ -115,8 +112,7 @@ impl<'a> Network<'a> {
         self.rest.note_awake();
         let now = clock::now();
         events.iter().for_each(|event| _ = self.mesh.handle_event(event));
-        self.read_beats.sync_lead = self.node.sync_lead.load(Relaxed);
-        self.mesh.keep_beats(&mut self.beats, self.read_beats, now.steady);
+        self.mesh.keep_beat(&mut self.beat, now.steady);
         // While any mailbox is full, the sockets are not read, so that TCP's flow control slows the senders.
         let may_read = !self.node.mailboxes.iter().any(Mailbox::is_full);
         if may_read {
@@ -133,7 +129,6 @@ impl<'a> Network<'a> {
             self.dispatcher
                 .note_awaited_are_opening(self.node.context.metrics.awaited_are_opening.load(Relaxed));
             self.dispatcher.tick();
-            self.read_beats = ReadBeats::new(self.dispatcher.mux.topology(), self.node.context.me);
             self.report();
         }
         self.dispatch();
@@ -151,12 +146,8 @@ impl<'a> Network<'a> {
             DEFERRED_WORK_DELAY
         };
         let (ended, timeout) = (clock::now().steady, network_timeout.min(self.ticker.timeout(false)));
-        let latest = self
-            .beats
-            .next(Role::Follower)
-            .into_iter()
-            .fold(ended + timeout.as_millis() as Millis, Millis::min);
-        self.wakes_at = self.node.run_queue.set_alarm(ended, latest, self.beats.next(Role::Leader));
+        let latest = self.beat.next().into_iter().fold(ended + timeout.as_millis() as Millis, Millis::min);
+        self.wakes_at = self.node.run_queue.set_alarm(ended, latest);
         self.rest.note_sleeping();
         Ok(Duration::from_millis(self.wakes_at.saturating_sub(ended)))
     }
@@ -202,8 +193,7 @@ impl<'a> Network<'a> {
 
     fn send(&mut self, workers: &WorkerSet, now: Now) {
         // This is asked first, because a worker's output is queued before its iteration ends.
-        self.mesh.expects_more = self.beats.next(Role::Leader).is_some_and(|next| next <= now.steady)
-            || self.node.run_queue.has_work(now.steady);
+        self.mesh.expects_more = self.node.run_queue.has_work(now.steady);
         workers.take_outputs().for_each(|output| self.dispatcher.collect(output));
         if let Some(proof) = &mut self.proof {
             // To go on would leave a proof that an old disk could satisfy.

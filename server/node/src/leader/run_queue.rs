@@ -32,17 +32,8 @@ const MAX_WAKING: usize = 2;
 pub struct Pause {
     /// When it needs the next even if nothing arrives, or `None` for at once.
     pub until: Option<Millis>,
-    pub urgency: Urgency,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Urgency {
-    /// It has left work for its next iteration, which may take long.
-    Busy,
-    /// It has committed entries to apply.
-    Prompt,
-    /// Its prefetches are of no use until it hears from other leaders that their entries are committed.
-    Patient,
+    /// Whether it has left work for the next, which may take long.
+    pub is_busy: bool,
 }
 
 pub struct RunQueue {
@@ -64,8 +55,6 @@ struct State {
     waking: usize,
     /// The latest time at which the network thread looks at the timers again.
     alarm: Millis,
-    /// When it next reads the other leaders, if it does so only at [beats](crate::pacing::ReadBeats).
-    beat: Option<Millis>,
     is_closed: bool,
 }
 
@@ -74,7 +63,7 @@ struct Entry {
     /// The work that no iteration has begun, and that of the running iteration.
     waiting: usize,
     running: usize,
-    urgency: Urgency,
+    is_busy: bool,
     /// When it joined the queue, or began to run.
     since: Instant,
     /// When it needs an iteration even if nothing arrives.
@@ -84,13 +73,8 @@ struct Entry {
 impl RunQueue {
     /// Every worker begins in the queue.
     pub fn new(workers: usize, wake_network: impl Fn() + Send + Sync + 'static) -> RunQueue {
-        let entry = Entry {
-            waiting: SHARE,
-            running: 0,
-            urgency: Urgency::Busy,
-            since: Instant::now(),
-            timer: Millis::MAX,
-        };
+        let entry =
+            Entry { waiting: SHARE, running: 0, is_busy: true, since: Instant::now(), timer: Millis::MAX };
         let state = State {
             workers: vec![entry; workers],
             queue: (0..workers).collect(),
@@ -98,7 +82,6 @@ impl RunQueue {
             awake: 0,
             waking: 0,
             alarm: 0,
-            beat: None,
             is_closed: false,
         };
         RunQueue { state: Mutex::new(state), wake_network: Box::new(wake_network), has_runners: workers > 1 }
@@ -128,22 +111,14 @@ impl RunQueue {
         self.state.lock().take(room, Instant::now())
     }
 
-    /// Leaves the result of a prefetch in the worker's mailbox until the next beat. Returns false if it must be offered now.
-    pub fn put_off(&self, worker: usize) -> bool {
-        let state = &mut *self.state.lock();
-        let entry = &mut state.workers[worker];
-        let beat = state.beat.filter(|_| entry.running == 0 && entry.urgency == Urgency::Patient);
-        beat.inspect(|&beat| entry.timer = entry.timer.min(beat)).is_some()
-    }
-
     /// Ends a worker's iteration.
-    pub fn finish(&self, worker: usize, Pause { until, urgency }: Pause) {
+    pub fn finish(&self, worker: usize, Pause { until, is_busy }: Pause) {
         let mut state = self.state.lock();
         let entry = &mut state.workers[worker];
         let waiting =
-            if entry.waiting > 0 || until.is_none() { entry.waiting.max(urgency.least_work()) } else { 0 };
+            if entry.waiting > 0 || until.is_none() { entry.waiting.max(least_work(is_busy)) } else { 0 };
         let timer = until.unwrap_or(Millis::MAX);
-        *entry = Entry { waiting, running: 0, urgency, since: Instant::now(), timer };
+        *entry = Entry { waiting, running: 0, is_busy, since: Instant::now(), timer };
         if waiting > 0 {
             state.queue.push_back(worker);
         } else if timer < state.alarm {
@@ -174,10 +149,9 @@ impl RunQueue {
     }
 
     /// The network thread calls this before it sleeps until `latest`. Returns when it must wake, which may be sooner.
-    pub fn set_alarm(&self, now: Millis, latest: Millis, beat: Option<Millis>) -> Millis {
+    pub fn set_alarm(&self, now: Millis, latest: Millis) -> Millis {
         let mut state = self.state.lock();
-        state.beat = beat;
-        let mut alarm = state.workers.iter().map(|entry| entry.timer).chain(beat).fold(latest, Millis::min);
+        let mut alarm = state.workers.iter().map(|entry| entry.timer).fold(latest, Millis::min);
         // The threads that are awake may all get stuck, and nobody else might notice.
         if state.queue.len() > state.waking {
             alarm = alarm.min(now + if self.has_runners { 2 * PATIENCE.as_millis() as Millis } else { 0 });
@@ -225,7 +199,7 @@ impl State {
             entry.since = now;
             self.queue.push_back(worker);
         }
-        let least = if entry.running > 0 { ITERATION } else { entry.urgency.least_work() };
+        let least = if entry.running > 0 { ITERATION } else { least_work(entry.is_busy) };
         entry.waiting = SHARE.min(entry.waiting.max(least) + work);
     }
 
@@ -258,10 +232,8 @@ impl State {
     }
 }
 
-impl Urgency {
-    fn least_work(self) -> usize {
-        if self == Urgency::Busy { SHARE } else { ITERATION }
-    }
+fn least_work(is_busy: bool) -> usize {
+    if is_busy { SHARE } else { ITERATION }
 }
 
 impl Entry {
@@ -282,13 +254,8 @@ mod tests {
 
     /// Idle workers, and as many sleeping runners, which never really run.
     fn idle(workers: usize) -> State {
-        let entry = Entry {
-            waiting: 0,
-            running: 0,
-            urgency: Urgency::Patient,
-            since: Instant::now(),
-            timer: Millis::MAX,
-        };
+        let entry =
+            Entry { waiting: 0, running: 0, is_busy: false, since: Instant::now(), timer: Millis::MAX };
         State {
             workers: vec![entry; workers],
             queue: VecDeque::new(),
@@ -296,7 +263,6 @@ mod tests {
             awake: 0,
             waking: 0,
             alarm: 0,
-            beat: None,
             is_closed: false,
         }
     }
@@ -342,7 +308,7 @@ mod tests {
         assert!(!queue.offer([(0, ITEM)], SHARE));
         assert_eq!(queue.take(&mut { SHARE }), None);
         for next in [Some(0), None] {
-            queue.finish(0, Pause { until: Some(Millis::MAX), urgency: Urgency::Patient });
+            queue.finish(0, Pause { until: Some(Millis::MAX), is_busy: false });
             assert_eq!(queue.take(&mut { SHARE }), next);
         }
     }
@@ -352,30 +318,13 @@ mod tests {
         let wakes = Arc::new(AtomicUsize::new(0));
         let counter = wakes.clone();
         let queue = RunQueue::new(1, move || _ = counter.fetch_add(1, Relaxed));
-        assert_eq!(queue.set_alarm(10, 100, None), 10);
+        assert_eq!(queue.set_alarm(10, 100), 10);
         assert_eq!(queue.take(&mut { SHARE }), Some(0));
-        assert_eq!(queue.set_alarm(10, 100, None), 100);
-        queue.finish(0, Pause { until: Some(11), urgency: Urgency::Busy });
-        assert_eq!((wakes.load(Relaxed), queue.set_alarm(10, 100, None)), (1, 11));
+        assert_eq!(queue.set_alarm(10, 100), 100);
+        queue.finish(0, Pause { until: Some(11), is_busy: true });
+        assert_eq!((wakes.load(Relaxed), queue.set_alarm(10, 100)), (1, 11));
         assert!(!queue.offer([(0, ITEM)], SHARE - 1));
         assert_eq!(wakes.load(Relaxed), 2);
         assert_eq!([10, 11, 12].map(|now| queue.take_timers(now).len()), [0, 1, 0]);
-    }
-
-    #[test]
-    fn a_result_is_put_off_only_for_a_patient_worker_that_is_not_running_and_only_until_the_beat() {
-        let queue = RunQueue::new(1, || ());
-        let put_off_after = |urgency, beat| {
-            queue.offer([(0, ITEM)], 0);
-            assert_eq!(queue.take(&mut { SHARE }), Some(0));
-            queue.set_alarm(10, 100, beat);
-            assert!(!queue.put_off(0));
-            queue.finish(0, Pause { until: Some(Millis::MAX), urgency });
-            queue.put_off(0)
-        };
-        assert!(!put_off_after(Urgency::Patient, None));
-        assert!(!put_off_after(Urgency::Prompt, Some(20)));
-        assert!(put_off_after(Urgency::Patient, Some(20)));
-        assert_eq!([19, 20].map(|now| queue.take_timers(now).len()), [0, 1]);
     }
 }

@@ -1,7 +1,6 @@
 //! The state that all of a leader's threads share, and the failures that end them.
 
 use std::io;
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Barrier, OnceLock};
 use std::thread::Scope;
 
@@ -49,8 +48,6 @@ pub struct LeaderNode<'a> {
     pub write_queues: Vec<Arc<WriteQueue>>,
     pub mailboxes: Vec<Mailbox>,
     pub run_queue: RunQueue,
-    /// The sync thread's present [lead](crate::pacing::Pacer::lead).
-    pub sync_lead: AtomicU64,
     /// The network thread learns these from peers, and the supervisor saves them.
     pub token_keys: Arc<TokenKeys>,
     network_waker: Arc<Waker>,
@@ -97,7 +94,6 @@ impl<'a> LeaderNode<'a> {
             write_queues,
             mailboxes,
             run_queue: RunQueue::new(assignment.workers(), move || _ = waker.wake()),
-            sync_lead: AtomicU64::default(),
             token_keys: Arc::default(),
             network_waker,
             cache_bytes: settings.cache_bytes,

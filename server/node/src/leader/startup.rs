@@ -25,7 +25,7 @@ use crate::disk::{
     DataFolder, DiskUsage, EvidenceFile, ProofFile, RocksEngine, Scrub, TokenKeyFiles, reader_count,
 };
 use crate::memory::{self, LeaderBudget};
-use crate::net::{Beats, Mesh};
+use crate::net::{Beat, Mesh};
 
 /// Opens the store, and runs the leader until the store is closed. Returns `Ok` when the node is stopping, or when a
 /// disk that had failed works again. The leader's incarnation gets a higher number than `above_incarnation`.
@@ -92,7 +92,7 @@ pub fn run(
         let note = |error: &_| tracing::info!("cannot watch the machine's generation id: {error}");
         generation = GenerationWatch::open().inspect_err(note).ok();
     }
-    let network = Network::new(&node, dispatcher, (mesh, Beats::new()?), proof, generation);
+    let network = Network::new(&node, dispatcher, (mesh, Beat::new()?), proof, generation);
     run_threads(&node, folder, (key_files, evidence), inboxes, network, poll, read_only);
     node.outcome.into_inner().expect("the supervisor has ended")
 }

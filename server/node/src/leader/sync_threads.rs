@@ -11,7 +11,6 @@
 //! ```
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
@@ -69,7 +68,6 @@ pub fn run_syncs(
         watch.run(|| node.rocks.sync())?;
         let took = clock::now().since(began);
         pacer.note_sync_time(took);
-        node.sync_lead.store(pacer.lead(), Relaxed);
         for request in &covered {
             if let SyncRequest::Worker { worker, sync } = *request {
                 node.mailboxes[worker].put_logged(sync);

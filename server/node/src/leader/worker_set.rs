@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::disk_queues::DiskSenders;
 use super::gathered_reads::GatheredReads;
-use super::run_queue::{Pause, SHARE, Urgency};
+use super::run_queue::{Pause, SHARE};
 use super::shared::LeaderNode;
 use super::worker::Worker;
 
@@ -63,7 +63,7 @@ impl<'a> WorkerSet<'a> {
         while let Some(number) = self.node.run_queue.take(&mut room) {
             self.node.run_queue.finish(number, self.run(number, may_wait)?);
         }
-        self.reads.submit(self.node, self.node.run_queue.has_work(0));
+        self.reads.submit(self.node);
         Ok(())
     }
 
@@ -78,11 +78,11 @@ impl<'a> WorkerSet<'a> {
     fn run(&self, number: usize, may_wait: bool) -> Result<Pause> {
         let slot = &mut *self.slots[number].lock();
         let Some(worker) = slot else {
-            return Ok(Pause { until: Some(Millis::MAX), urgency: Urgency::Prompt });
+            return Ok(Pause { until: Some(Millis::MAX), is_busy: false });
         };
         let leader = &self.node.leaders[number];
         let Some(mut leader) = (if may_wait { Some(leader.lock()) } else { leader.try_lock() }) else {
-            return Ok(Pause { until: None, urgency: Urgency::Busy });
+            return Ok(Pause { until: None, is_busy: true });
         };
         let (output, pause) = worker.run_iteration(&mut leader, &self.reads).inspect_err(|_| *slot = None)?;
         if !output.is_empty() {

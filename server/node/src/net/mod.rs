@@ -15,6 +15,6 @@ mod tls;
 pub use addresses::{Listeners, Ports, listen};
 pub use https::serve_http;
 pub use liana_security::{Arrival, Unauthenticated};
-pub use mesh::{Beats, Mesh};
+pub use mesh::{Beat, Mesh};
 pub use socket::{READ_BUFFER_BYTES, Socket};
 pub use tls::Tls;

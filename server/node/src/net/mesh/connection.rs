@@ -38,8 +38,7 @@ pub struct Connection {
     pub read_through: Option<Millis>,
     pub sent_at: Millis,
     pub pacer: Pacer,
-    /// How many packets have passed each way since it was last [placed](super::beat).
-    pub packets_sent: u64,
+    /// How many packets have arrived since it was last [placed](super::beat).
     pub packets_received: u64,
     pub is_on_beat: bool,
     /// What the follower has last said in a [`Message::HasSlack`].
@@ -72,7 +71,6 @@ impl Connection {
             read_through: None,
             sent_at: now.steady,
             pacer: Pacer::default(),
-            packets_sent: 0,
             packets_received: 0,
             is_on_beat: false,
             has_slack: false,
@@ -148,7 +146,6 @@ impl Connection {
         if sent > 0 {
             self.sent_at = now.steady;
             self.pacer.note(now.steady);
-            self.packets_sent += 1;
             outgoing.consume(peer, sent);
         }
         Ok(())

@@ -115,7 +115,7 @@ fn a_message_that_the_peer_could_not_decode_closes_the_connection_unsent() {
 #[test]
 fn a_leader_is_woken_by_every_follower_but_those_that_have_slack_and_together_fill_its_beats() {
     let topology = Arc::new(Topology::new(ClusterSpec::uniform(1, 1, 4, Survive::Nothing)).unwrap());
-    let (mut poll, mut beats) = (Poll::new().unwrap(), Beats::new().unwrap());
+    let (mut poll, mut beat) = (Poll::new().unwrap(), Beat::new().unwrap());
     let mut mesh = Mesh::new(&NodeContext::for_test(topology, 0), poll.registry(), &[]).unwrap();
     let mut followers = [1, 2, 3, 4].map(|follower| connect(&mut mesh, follower));
     let mut steady = 0;
@@ -131,7 +131,7 @@ fn a_leader_is_woken_by_every_follower_but_those_that_have_slack_and_together_fi
                     .for_each(|it| peer::encode(it, &mut bytes));
                 follower.write_all(&bytes).unwrap();
             }
-            mesh.keep_beats(&mut beats, Default::default(), steady);
+            mesh.keep_beat(&mut beat, steady);
             poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
             events.iter().for_each(|event| _ = mesh.handle_event(event));
             mesh.receive(Now { steady, ..Now::default() });

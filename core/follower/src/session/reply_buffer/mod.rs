@@ -92,15 +92,6 @@ impl ReplyBuffer {
         &mut self.open
     }
 
-    /// Starts to load the room for the replies to this many items, if none has been written since the last were sent.
-    #[inline]
-    pub fn prefetch_room(&self, items: usize) {
-        if self.open.is_empty() {
-            let room = self.open.capacity().min(items.min(12) * 448);
-            (0..room).step_by(64).for_each(|at| prefetch_index::prefetch_index(&self.open[..], at));
-        }
-    }
-
     /// Discards all of the present command's reply.
     pub fn rewind(&mut self) {
         self.open.truncate(self.command.0 - self.base);

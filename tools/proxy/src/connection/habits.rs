@@ -38,7 +38,7 @@ impl Habits {
     }
 
     fn urgency(&self) -> Urgency {
-        if self.reads >= READS_OF_READER || self.has_sent_others {
+        if self.reads >= READS_OF_READER && !self.has_sent_others {
             Urgency::BeforeTick
         } else {
             Urgency::AtOnce

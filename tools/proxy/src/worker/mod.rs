@@ -169,12 +169,6 @@ impl Worker {
             let Some(period) = self.relay().upstream.tick() else { break };
             // Timers fire up to a millisecond late, which must not add up. Nor is a missed tick made up for.
             due = (due + period).max(Instant::now());
-            let mut look = due - period + Duration::from_millis(1);
-            while look < due {
-                sleep_until(look.into()).await;
-                self.look(Urgency::BeforeTick);
-                look += Duration::from_millis(1);
-            }
             sleep_until(due.into()).await;
         }
         self.end_sweep();

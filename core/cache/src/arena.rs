@@ -10,7 +10,7 @@ use crate::frames::{Frame, Frames, HUGE_PAGE};
 use crate::index::Bucket;
 
 const OFFSET_BITS: u32 = 18;
-const SEGMENT_BITS: u32 = 21;
+const SEGMENT_BITS: u32 = 22;
 /// A small cache has about this many segments, so that evicting one frees only a little of it.
 const TARGET_SEGMENTS: usize = 512;
 const MIN_SEGMENT_BYTES: usize = 128;

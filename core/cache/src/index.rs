@@ -19,7 +19,7 @@ const CACHE_BYTES_PER_TABLE: usize = 4 << 20;
 
 const INITIAL_BUCKETS: usize = 8;
 
-const READ_BITS: u32 = 3;
+const READ_BITS: u32 = 2;
 const HASH_BITS: u32 = 64 - READ_BITS - Location::BITS;
 const MAX_READS: u64 = (1 << READ_BITS) - 1;
 

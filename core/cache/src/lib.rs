@@ -11,7 +11,7 @@
 //! segment at a time. So nothing fragments. A large cache cuts its segments from huge pages, and the unused part of one
 //! such page is all that the limit does not count.
 //!
-//! **Eviction** is FIFO with reinsertion. Each entry counts up to seven reads. When its segment is evicted, an entry
+//! **Eviction** is FIFO with reinsertion. Each entry counts up to three reads. When its segment is evicted, an entry
 //! that has any reads counted loses one and is appended again, and the other entries are dropped. So a scan over cold
 //! items cannot flush the popular ones.
 //!
@@ -23,7 +23,7 @@
 //! have missed some, it [invalidates](Cache::invalidate_shard) the whole shard, which takes constant time because every
 //! entry carries a generation number.
 //!
-//! **A hit** takes `&self`, and writes nothing once the entry has its seven reads. So threads that read one hot entry
+//! **A hit** takes `&self`, and writes nothing once the entry has its three reads. So threads that read one hot entry
 //! do not contend.
 
 mod arena;

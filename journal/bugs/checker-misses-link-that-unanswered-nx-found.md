@@ -21,3 +21,9 @@ Block 206 had no reply. With no delete it did not fit, and with both its `NX` wo
 The specification, against which each step is checked, has not changed. So the search has more candidates, and accepts no order that it would have rejected.
 
 **Test.** `a_block_in_doubt_may_find_one_link_of_a_purge_and_miss_another`, which also tells two lies about its history.
+
+**Further checks.** Seven other contests were recorded on real processes. In 2,500 copies of them, 5% of the isolated blocks' and single writes' outcomes were made unknown, which leaves a history true.
+The old search raised two false alarms, and the new one none. Both objected to one copy, in which a read named a write whose acknowledgment had been taken away.
+In 100 copies with one lie each (a change dropped, a time altered, or an acknowledged write called refused), both alarmed for the same 99.
+
+The seeds of `--isolation` still catch *isolation-write-ignores-locks*, *isolation-check-takes-no-lock*, *isolation-part-ignores-locks* and *isolation-purge-deletes-locked-link* by this search, each within four seeds. Every planted defect of isolated blocks is still caught by its story.

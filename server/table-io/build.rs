@@ -3,8 +3,7 @@
 
 use std::env::var;
 
-const SOURCES: [&str; 10] = [
-    "src/compaction_threads.cc",
+const SOURCES: [&str; 9] = [
     "src/compression.cc",
     "src/segments.cc",
     "src/database_options.cc",
@@ -30,7 +29,7 @@ const DEFINITIONS: [&str; 10] = [
 ];
 
 fn main() {
-    for source in SOURCES.into_iter().chain(["src/commit_guard.h", "src/direct_table.h"]) {
+    for source in SOURCES.into_iter().chain(["src/commit_guard.h"]) {
         println!("cargo:rerun-if-changed={source}");
     }
     if var("CARGO_CFG_TARGET_OS").is_ok_and(|os| os == "linux") {

@@ -8,10 +8,8 @@
 #include <atomic>
 #include <cerrno>
 #include <cstring>
-#include <span>
 
 #include "commit_guard.h"
-#include "direct_table.h"
 #include "rocksdb/env.h"
 #include "rocksdb/file_system.h"
 
@@ -21,13 +19,8 @@ using namespace rocksdb;
 extern "C" {
 int liana_table_open(const char* path, const void** table, uint64_t* size);
 int64_t liana_table_read(const void* table, uint64_t offset, char* buffer, size_t length);
-int64_t liana_table_read_buffer(const void* table, uint64_t offset, size_t length, void** buffer, const char** bytes);
 void liana_table_close(const void* table);
-bool liana_bypasses_page_cache();
 }
-
-// This is defined in compaction_threads.cc.
-extern "C" bool liana_is_compaction_thread();
 
 namespace {
 
@@ -40,35 +33,6 @@ class Table : public FSRandomAccessFile {
                 IODebugContext*) const override {
     int64_t read = liana_table_read(table_, offset, scratch, length);
     *result = Slice(scratch, read < 0 ? 0 : read);
-    return StatusOf(read, offset, length);
-  }
-
-  // A request without scratch memory gets a buffer of ours, which the disk has filled.
-  IOStatus MultiRead(FSReadRequest* requests, size_t count, const IOOptions& options, IODebugContext* debug) override {
-    for (FSReadRequest& request : std::span(requests, count)) {
-      request.status = request.scratch
-                           ? Read(request.offset, request.len, options, &request.result, request.scratch, debug)
-                           : ReadBuffer(request);
-    }
-    return IOStatus::OK();
-  }
-
-  IOStatus GetFileSize(uint64_t* size) override {
-    *size = size_;
-    return IOStatus::OK();
-  }
-
- private:
-  IOStatus ReadBuffer(FSReadRequest& request) const {
-    void* buffer = nullptr;
-    const char* bytes = "";
-    int64_t read = liana_table_read_buffer(table_, request.offset, request.len, &buffer, &bytes);
-    request.result = Slice(bytes, read < 0 ? 0 : read);
-    request.fs_scratch = FSAllocationPtr(buffer, liana_buffer_free);
-    return StatusOf(read, request.offset, request.len);
-  }
-
-  IOStatus StatusOf(int64_t read, uint64_t offset, size_t length) const {
     if (read >= 0) return IOStatus::OK();
     if (read == -EINPROGRESS) return IOStatus::Busy();
     // This must match the message of RocksDB's own file system, because the engine parses the table's name from it.
@@ -77,6 +41,12 @@ class Table : public FSRandomAccessFile {
         strerror(-read));
   }
 
+  IOStatus GetFileSize(uint64_t* size) override {
+    *size = size_;
+    return IOStatus::OK();
+  }
+
+ private:
   std::string path_;
   const void* table_;
   uint64_t size_;
@@ -139,23 +109,11 @@ class TableFileSystem : public FileSystemWrapper {
   TableFileSystem() : FileSystemWrapper(std::make_shared<CommitGuard>(FileSystem::Default())) {}
   const char* Name() const override { return "LianaTableFileSystem"; }
 
-  // These files have no asynchronous reads or prefetching of their own. A compaction takes its readahead in our buffers,
-  // which saves a copy. Any other read is small, or may be deferred, and uses RocksDB's.
-  void SupportedOps(int64_t& operations) override {
-    operations = liana_is_compaction_thread() && getenv("X_BUF") ? 1 << FSSupportedOps::kFSBuffer : 0;
-  }
+  // These files have no asynchronous reads or prefetching of their own, so RocksDB uses its own buffers.
+  void SupportedOps(int64_t& operations) override { operations = 0; }
 
   IOStatus NewWritableFile(const std::string& path, const FileOptions& options, std::unique_ptr<FSWritableFile>* result,
                            IODebugContext* debug) override {
-    if (path.ends_with(".sst") && liana_bypasses_page_cache() && getenv("X_DIRECT")) {
-      FileOptions direct = options;
-      direct.use_direct_writes = true;
-      // A file system may refuse direct I/O. Any other failure is met again below.
-      if (target()->NewWritableFile(path, direct, result, debug).ok()) {
-        *result = std::make_unique<DirectTable>(std::move(*result));
-        return IOStatus::OK();
-      }
-    }
     IOStatus status = target()->NewWritableFile(path, options, result, debug);
     int descriptor = status.ok() && path.ends_with(".log") ? open(path.c_str(), O_WRONLY | O_CLOEXEC) : -1;
     if (descriptor >= 0) *result = std::make_unique<PaddedLog>(std::move(*result), descriptor);

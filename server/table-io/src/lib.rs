@@ -22,7 +22,7 @@
 //! sync seldom has to save a new file length (`file_system.cc`).
 //!
 //! This crate has all of Liana's C++, so it also has the listener that lets a full disk be compacted
-//! ([`options_for_compactions`]), and the guard that keeps every file after a failed commit (`commit_guard.h`). It
+//! ([`options_for_full_disks`]), and the guard that keeps every file after a failed commit (`commit_guard.h`). It
 //! also gives RocksDB a faster index for its memtables ([`options_for_memtables`]) and better Bloom filters for its
 //! upper levels ([`with_exact_upper_filters`]), leaves room for ingested tables ([`Gaps`]), keeps queues in
 //! tables that are merged only once ([`with_segments`]), and skips compression that fails ([`without_futile_compression`]).
@@ -36,13 +36,13 @@ mod waits;
 #[cfg(target_os = "linux")]
 pub use linux::{
     Gaps, Getter, batched, batched_together, batched_within, bypass_page_cache, check_direct_io,
-    check_io_uring, environment, options_for_compactions, options_for_memtables, set_database_options,
+    check_io_uring, environment, options_for_full_disks, options_for_memtables, set_database_options,
     with_exact_upper_filters, with_segments, without_futile_compression,
 };
 #[cfg(not(target_os = "linux"))]
 pub use portable::{
     Gaps, Getter, batched, batched_together, batched_within, bypass_page_cache, check_direct_io,
-    check_io_uring, environment, options_for_compactions, options_for_memtables, set_database_options,
+    check_io_uring, environment, options_for_full_disks, options_for_memtables, set_database_options,
     with_exact_upper_filters, with_segments, without_futile_compression,
 };
 pub use waits::{WaitObserver, observe_waits, waiting};

@@ -57,7 +57,7 @@ pub fn environment() -> Result<Env, Error> {
 
 /// Returns the default options. A compaction that has run out of space may then block others until the next restart,
 /// and a flush may block a stalled write.
-pub fn options_for_compactions() -> Result<Options, Error> {
+pub fn options_for_full_disks() -> Result<Options, Error> {
     Ok(Options::default())
 }
 

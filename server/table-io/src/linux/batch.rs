@@ -7,9 +7,8 @@ use std::sync::Arc;
 
 use rustix::io::Errno;
 
-use super::buffers::PAGE;
 use super::ring::Ring;
-use super::table::Table;
+use super::table::{PAGE, Table};
 use crate::{Budget, waiting};
 
 /// What this thread's reads do when their bytes are not in memory.

@@ -11,14 +11,12 @@ use std::sync::{Arc, Once};
 use rocksdb::{Env, Error, Options};
 use rustix::io::Errno;
 
-use super::buffers::ReusedBuffer;
 use super::table::Table;
 use super::{batch, open_tables};
 
 unsafe extern "C" {
     safe fn liana_table_env() -> *mut librocksdb_sys::rocksdb_env_t;
     safe fn liana_register_compaction_errors();
-    safe fn liana_register_compaction_threads();
 }
 
 /// Returns RocksDB's default environment, except that it reads tables through this crate and pads its write-ahead
@@ -28,20 +26,12 @@ pub fn environment() -> Result<Env, Error> {
     Ok(unsafe { Env::from_raw(liana_table_env()) })
 }
 
-/// Returns the options that go with an [`environment`], so that compactions read without a copy. Under them, a compaction
-/// that runs out of space fails alone, and may be tried again at once. Any other error lasts until the database is opened again.
-pub fn options_for_compactions() -> Result<Options, Error> {
+/// Returns options under which a compaction that runs out of space fails alone, and may be tried again at once. Any other
+/// error lasts until the database is opened again.
+pub fn options_for_full_disks() -> Result<Options, Error> {
     static REGISTERED: Once = Once::new();
-    REGISTERED.call_once(|| {
-        liana_register_compaction_errors();
-        liana_register_compaction_threads();
-    });
-    Options::default().get_options_from_string("listeners=LianaCompactionErrors:LianaCompactionThreads")
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn liana_bypasses_page_cache() -> bool {
-    super::table::bypasses_page_cache()
+    REGISTERED.call_once(|| liana_register_compaction_errors());
+    Options::default().get_options_from_string("listeners=LianaCompactionErrors")
 }
 
 fn negative_errno(error: &io::Error) -> i32 {
@@ -83,37 +73,6 @@ unsafe extern "C" fn liana_table_read(
         Ok(read) => read as i64,
         Err(error) => negative_errno(&error).into(),
     }
-}
-
-/// Reads into a buffer that the caller must free, and points `bytes` at what was read.
-#[unsafe(no_mangle)]
-extern "C" fn liana_table_read_buffer(
-    table: &Table,
-    offset: u64,
-    length: usize,
-    buffer: &mut *mut ReusedBuffer,
-    bytes: &mut *const u8,
-) -> i64 {
-    match table.read_sectors(offset, length) {
-        Ok((mut memory, read)) => {
-            *bytes = memory.bytes()[read.clone()].as_ptr();
-            *buffer = Box::into_raw(memory.into());
-            read.len() as i64
-        }
-        Err(error) => negative_errno(&error).into(),
-    }
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn liana_buffer_new(length: usize, bytes: &mut *mut u8) -> Box<ReusedBuffer> {
-    let mut memory = ReusedBuffer::new(length);
-    *bytes = memory.bytes().as_mut_ptr();
-    memory.into()
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn liana_buffer_free(buffer: Box<ReusedBuffer>) {
-    drop(buffer);
 }
 
 #[unsafe(no_mangle)]

@@ -2,7 +2,6 @@
 //! either reads the [`table`] at once or queues the read in this thread's [`ring`].
 
 mod batch;
-mod buffers;
 mod compression;
 mod database_options;
 #[cfg(test)]
@@ -24,7 +23,7 @@ mod tests;
 pub use batch::{batched, batched_together, batched_within};
 pub use compression::without_futile_compression;
 pub use database_options::set_database_options;
-pub use ffi::{environment, options_for_compactions};
+pub use ffi::{environment, options_for_full_disks};
 pub use filters::with_exact_upper_filters;
 pub use gaps::Gaps;
 pub use gets::Getter;

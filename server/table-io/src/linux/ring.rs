@@ -10,10 +10,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use io_uring::{IoUring, opcode, types};
 use rustix::io::Errno;
 
-use super::buffers::AlignedBuffer;
 use super::queue_depth::QUEUE_DEPTH;
 use super::refusals::{Submitter, read_all};
-use super::table::{Table, copy_from};
+use super::table::{AlignedBuffer, Table, copy_from};
 
 /// The maximum number of reads in one batch. Any further read blocks.
 const MAX_READS: usize = 256;

@@ -11,7 +11,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_getfl, fcntl_setfl, statx};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
-use super::buffers::{PAGE, ReusedBuffer};
+/// An alignment that is enough for the buffers and offsets of direct I/O on every common disk.
+pub const PAGE: usize = 4096;
+
+/// The sizes of a compaction's reads, which end with a whole block.
+const READAHEAD_BYTES: Range<usize> = 64 << 10..(2 << 20) + (64 << 10);
+const MAX_SPARE_BUFFERS: usize = 8;
 
 static BYPASS_PAGE_CACHE: AtomicBool = AtomicBool::new(false);
 
@@ -106,18 +111,11 @@ impl Table {
                 result => return result,
             }
         }
-        let (mut memory, read) = self.read_sectors(offset, buffer.len())?;
-        Ok(copy_from(&memory.bytes()[read], 0, buffer))
-    }
-
-    /// Like [`Table::read`], but into a buffer that suits direct I/O. Also returns where the bytes lie in it.
-    pub fn read_sectors(&self, offset: u64, length: usize) -> io::Result<(ReusedBuffer, Range<usize>)> {
-        self.is_direct();
-        let sectors = self.sectors(offset, length);
-        let mut memory = ReusedBuffer::new((sectors.end - sectors.start) as usize);
-        let read = self.read_to_end(sectors.start, memory.bytes())?;
-        let start = (offset - sectors.start) as usize;
-        Ok((memory, start.min(read)..(start + length).min(read)))
+        let sectors = self.sectors(offset, buffer.len());
+        with_aligned_memory((sectors.end - sectors.start) as usize, |memory| {
+            let read = self.read_to_end(sectors.start, memory)?;
+            Ok(copy_from(&memory[..read], (offset - sectors.start) as usize, buffer))
+        })
     }
 
     fn read_to_end(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
@@ -134,10 +132,47 @@ impl Table {
     }
 }
 
+/// Lends memory whose contents are arbitrary. A compaction's reads share a few buffers, because the kernel would otherwise map,
+/// clear and unmap a page for each page that they read.
+fn with_aligned_memory<T>(length: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
+    static SPARE: Mutex<Vec<AlignedBuffer>> = Mutex::new(Vec::new());
+    let spare = || SPARE.lock().expect("no holder panics");
+    if !READAHEAD_BYTES.contains(&length) {
+        return work(AlignedBuffer::new(length).bytes());
+    }
+    let reused = spare().pop();
+    // Only the pages that a read has filled take memory.
+    let mut memory = reused.unwrap_or_else(|| AlignedBuffer::new(READAHEAD_BYTES.end));
+    let result = work(&mut memory.bytes()[..length]);
+    let mut spare = spare();
+    if spare.len() < MAX_SPARE_BUFFERS {
+        spare.push(memory);
+    }
+    result
+}
+
 /// Copies `source[start..]` into `buffer`, as far as both reach. Returns the number of bytes copied.
 pub fn copy_from(source: &[u8], start: usize, buffer: &mut [u8]) -> usize {
     let available = source.get(start..).unwrap_or_default();
     let length = available.len().min(buffer.len());
     buffer[..length].copy_from_slice(&available[..length]);
     length
+}
+
+/// Memory that starts on a page boundary.
+pub struct AlignedBuffer {
+    memory: Vec<u8>,
+    aligned: Range<usize>,
+}
+
+impl AlignedBuffer {
+    pub fn new(length: usize) -> AlignedBuffer {
+        let memory = vec![0; length + PAGE];
+        let start = memory.as_ptr().align_offset(PAGE);
+        AlignedBuffer { memory, aligned: start..start + length }
+    }
+
+    pub fn bytes(&mut self) -> &mut [u8] {
+        &mut self.memory[self.aligned.clone()]
+    }
 }

@@ -32,6 +32,8 @@ pub struct ItemReads {
     pub(super) result_bytes: ResultBytes,
     /// The jobs whose items come after this many bytes are shed.
     pub(super) max_bytes: usize,
+    /// What the worker's recent jobs have read on average.
+    pub(super) bytes_per_job: usize,
     pub(super) started_at: Millis,
 }
 

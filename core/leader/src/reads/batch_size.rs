@@ -4,7 +4,7 @@
 //! take long enough to be worth spreading over several threads.
 
 /// A batch is meant to read about this much.
-const TARGET_BYTES: usize = 192 << 10;
+pub const TARGET_BYTES: usize = 192 << 10;
 /// The average size is taken over about this many jobs.
 const RECENT_JOBS: usize = 256;
 
@@ -25,6 +25,10 @@ impl BatchSize {
 
     pub fn jobs(&self) -> usize {
         (TARGET_BYTES / self.bytes_per_job.max(1)).clamp(Self::MIN, Self::MAX)
+    }
+
+    pub fn bytes_per_job(&self) -> usize {
+        self.bytes_per_job
     }
 
     /// Notes that this many jobs have read this much.

@@ -6,7 +6,7 @@ use liana_model::Millis;
 use liana_store::engine::{Read, Result};
 use liana_store::{PrefetchRead, Reader};
 
-use super::batch_size::BatchSize;
+use super::batch_size::{BatchSize, TARGET_BYTES};
 use super::{ItemReads, ReadBatch, ReadResults};
 
 /// One batch of any kind, or several quick ones of the same kind.
@@ -35,8 +35,15 @@ impl JointRead {
             (ReadBatch::Prefetch(first), ReadBatch::Prefetch(next)) => first.may_join() && next.may_join(),
             _ => false,
         };
-        let lookups = self.batches.iter().chain([batch]).filter_map(ReadBatch::quick_lookups);
-        is_alike && lookups.sum::<usize>() <= BatchSize::MAX
+        let all = || self.batches.iter().chain([batch]);
+        // Large items are worth a thread each, and would be shed if they shared one worker's room for results.
+        let expected_bytes = |batch: &ReadBatch| match batch {
+            ReadBatch::Items(reads) => reads.jobs.len() * reads.bytes_per_job,
+            _ => 0,
+        };
+        is_alike
+            && all().filter_map(ReadBatch::quick_lookups).sum::<usize>() <= BatchSize::MAX
+            && all().map(expected_bytes).sum::<usize>() <= TARGET_BYTES
     }
 
     /// For each of the batches, `snapshot` must have the same rows of its worker's shards as the batch's own snapshot has.

@@ -68,6 +68,26 @@ fn batches_of_one_length_are_joined_and_each_fill_has_its_own_item() {
 }
 
 #[test]
+fn batches_are_not_joined_once_their_items_have_proved_large() {
+    let mut cluster = Cluster::one_region();
+    let posts: Vec<_> = cluster.ids_on(0).take(64).collect();
+    posts.iter().for_each(|&post| _ = cluster.write(put(post, &"x".repeat(900_000))));
+    cluster.open_stream(FOLLOWER);
+    let mut most_joined = |two: &[_]| {
+        cluster.hold_reads();
+        for &post in two {
+            cluster.fetch(FOLLOWER, Key::object(post));
+            cluster.wait(1);
+        }
+        let sizes = cluster.finish_held_reads_jointly();
+        cluster.take_events(FOLLOWER);
+        sizes.into_iter().max().unwrap()
+    };
+    let joined = Vec::from_iter(posts.chunks(2).map(&mut most_joined));
+    assert_eq!((joined[0], joined[31]), (2, 1));
+}
+
+#[test]
 fn links_that_are_added_during_the_read_are_in_the_fill_exactly_once() {
     let mut cluster = Cluster::one_region();
     let post = cluster.an_id();

@@ -146,6 +146,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Batching by load, and not by sleeping](batching-by-load.md): what replaced the two entries above, and the two delays that are still worth their cost.
 - [Serving a busy proxy's clients in batches](proxy-sweep.md): what reading them late saves, and why only those that never write are.
 - [Sharing a follower's wake-ups among a fleet](beats.md): delaying only the connections that can wait, the proxy's tick, and where the memory goes.
+- [A leader's threads](leader-rounds.md): few threads awake, reads that workers share, a beat for followers, and why the one for other leaders lost.
 - [What waking threads costs the feed benchmark](waking-threads.md): the pool of readers, huge pages, and a wrong guess about level 0.
 - [The cost of a render far below the peak](low-rates.md): batching a load once it has proved to be an open loop, and why we removed that.
 - [Scaling a follower across cores](follower-partitions.md): cache partitions whose readers never wait, and a missed target.

@@ -10,4 +10,4 @@
 
 **Not chosen.** A lateral join forces the probes, but would scan the table for each key if no index fitted. `enable_seqscan = off` would also tax the copy's scan.
 
-**Test.** The same one, unchanged.
+**Test.** The same one, unchanged. Under the same load, on a shared machine, it then passed twice in two runs. But those took 59 and 66 s with their set-up, and the command has 60 s, so a heavier load would still fail it. The rest of its time was not profiled.

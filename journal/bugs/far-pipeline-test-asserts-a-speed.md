@@ -10,4 +10,4 @@ So once the shard makes under about four a second, or stalls for 2.5 s, the foll
 **Not chosen.** A window that grows with the round trip would widen the margin, but no window outlasts a stall or starved cores. It was not built.
 
 **The new test** sends the same pipeline, and notes when each reply comes. It fails for any refusal, unless the shard had made fewer than 14 writes in some 2.5 s before it. A session that held no client back would be refused while the shard keeps its pace, and so fails it.
-It no longer fails if the shard is merely slow.
+It no longer fails if the shard is merely slow, and passed four runs of four under that load.

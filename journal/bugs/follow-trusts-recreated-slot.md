@@ -28,4 +28,4 @@ A clean shutdown waits for each stream to confirm the whole log, which this one 
 **Cost.** Up to four empty commits a second in PostgreSQL. An idle server gets none, or one every 15 s if the command may be its synchronous standby.
 A failover that loses the witness stops the command, even if it has lost no mapped change. From PostgreSQL 15 on, the stream also carries other programs' logical messages, and one of over 128 MiB [calls for a new copy](follow-stops-at-large-unmapped-value.md).
 
-**What it does not cover.** A command that finds at its start that a table has been rewritten copies again without a stream. It then checks only the slot's position, so it could make Liana equal to a restored PostgreSQL unasked. That was found by reading.
+**A copy without a stream.** A command that finds at its start that a table has been rewritten copies again, and so saw no witness. It could make Liana equal to a restored PostgreSQL unasked, as we found by reading. It now does so only if the server has not restarted since the checkpoint, and otherwise asks for `--copy-again`. The test is `a_table_that_is_rewritten_after_a_restore_is_not_copied_unasked`.

@@ -100,6 +100,7 @@ pub async fn copy(
         copied_at: start.lsn,
         last_commit: None,
         witness: None,
+        server_started: None,
         saved: start,
         writing: start,
     })

@@ -44,8 +44,8 @@ struct Attempts {
     may_be_awaited: bool,
     /// Has taken the slot's place, until the copy ends.
     stand_in: Option<StandIn>,
-    /// When the server had started whose stream has met a row that it cannot pass. A copy reads only the mapped columns.
-    met_oversized_row: Option<String>,
+    /// The stream has met a row that it cannot pass. A copy reads only the mapped columns.
+    has_met_oversized_row: bool,
 }
 
 enum Start {
@@ -131,10 +131,17 @@ impl Migration {
             Some(Checkpoint::Following(progress)) => {
                 let slot = check_slot(sql, name, slot, &progress)?;
                 if check_schema(sql, name, schema, &progress)? == Validity::Valid
-                    && attempts.met_oversized_row != Some(sql.start_time()?)
+                    && !attempts.has_met_oversized_row
                 {
                     return Ok(Start::Stream(slot.confirmed, progress));
                 }
+                // No stream comes before the copy, so nothing shows the witness.
+                let server_started = sql.start_time()?;
+                ensure!(
+                    progress.server_started.as_ref().is_none_or(|time| *time == server_started),
+                    "the tables need a new copy, but PostgreSQL has restarted or been replaced, so it may have gone back to an \
+                     earlier state. To make Liana equal to it, run again with --copy-again"
+                );
                 (true, Some(progress))
             }
             Some(Checkpoint::Copying { server_started: Some(time), former }) if !attempts.must_copy_again => {
@@ -195,7 +202,7 @@ impl Migration {
                 let progress =
                     copy((&mut replication, &mut sql), &target, &mut checkpoints, &self.mapping, &reason)
                         .await?;
-                (attempts.stand_in, attempts.met_oversized_row) = (None, None);
+                (attempts.stand_in, attempts.has_met_oversized_row) = (None, false);
                 (progress.saved.lsn, progress)
             }
         };
@@ -204,7 +211,8 @@ impl Migration {
         sql.limit_lock_waits(false)?;
         replication.limit_lock_waits(false)?;
         replication.enable_failover(name)?;
-        let (catalog, server_started) = (Postgres::connect(&self.server)?, replication.start_time()?);
+        let progress = Progress { server_started: Some(replication.start_time()?), ..progress };
+        let catalog = Postgres::connect(&self.server)?;
         let stream = replication.start_stream(name, name, start)?;
         let lag = Arc::new(Mutex::new(LagMeter::new(progress.saved.lsn, Instant::now())));
         let monitor = Monitor {
@@ -224,7 +232,7 @@ impl Migration {
         }
         // A copy of a log that has gone back would overwrite Liana.
         ensure!(replicator.has_shown_witness(), "{OVERSIZED}; run again with --copy-again");
-        attempts.met_oversized_row = Some(server_started);
+        attempts.has_met_oversized_row = true;
         bail!(Temporary(format!("{OVERSIZED}, so the mapped columns are copied again")))
     }
 }

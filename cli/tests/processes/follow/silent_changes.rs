@@ -306,3 +306,22 @@ fn a_huge_value_in_a_column_that_is_not_mapped_stops_nothing() {
     migration.assert_same_data();
     assert_eq!(follow.output().matches("Starting the copy again").count(), 1, "{}", follow.output());
 }
+
+#[test]
+fn a_table_that_is_rewritten_after_a_restore_is_not_copied_unasked() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut migration = Migration::new(&env);
+    migration.follow("").stop(Signal::KILL);
+    migration.postgres.crash_and_run("cp -a data snapshot");
+    let mut follow = migration.follow("");
+    migration.commit("INSERT INTO users (karma) VALUES (1)");
+    follow.stop(Signal::KILL);
+
+    migration.postgres.crash_and_run("rm -r data && mv snapshot data");
+    migration.sql(
+        "CREATE TABLE other AS SELECT generate_series(1, 100000); ALTER TABLE users ALTER karma TYPE bigint",
+    );
+    migration.assert_fails_with("", "it may have gone back to an earlier state");
+    assert!(Client::connect(&env.address()).data(super::USERS + 1).is_some());
+}

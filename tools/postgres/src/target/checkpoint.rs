@@ -52,6 +52,9 @@ pub struct Progress {
     /// The last transaction of any kind up to `writing`, which the slot never passes. An earlier release did not record that.
     #[serde(default)]
     pub witness: Option<Commit>,
+    /// When the server had started that has last shown the witness.
+    #[serde(default)]
+    pub server_started: Option<String>,
     /// Liana has saved every change up to this position.
     pub saved: StreamPosition,
     /// No change after this position has been sent to Liana.

@@ -37,9 +37,12 @@ Each row compares a build with the one before it. The figures are the readers' �
 
 In that last row the workers cost 0.5 to 1.2 µs *more*, so the whole leader gained only 0 to 1.6 µs. They cost 0.5 to 0.7 more in a build that changed nothing but the ring too, and no step above moved them. We put that down to the two builds having been compiled apart, but did not prove it.
 
+A lone miss gains nothing, and may lose a little: at 300 renders a second, the path took 177 µs against 169 from the disk, and 123 against 120 from the page cache, in one pair each. The network thread, which was not changed, differed by as much.
+
 - **The search.** From a key to its line of a filter there were five dependent loads for each table, and comparisons of 48-byte keys whose branches kept the processor from overlapping them. Now each load is made for all keys and tables before the next. The binary searches
   run over the keys' first 16 bytes, without branches. A key's bits are the same in every filter with as many probes, so they are computed once, and a table's test is one comparison of 64 bytes.
 - **The scan** follows [the getter's rule](table-summaries.md): what it cannot decide, RocksDB does, from the last row that was visited. That covers any range tombstone in the range, over 32 deleted rows in a row, a table's end and all damage. Reverse and long scans are still RocksDB's.
+  The getter's randomized test now compares scans with RocksDB's too, and caught each of five mutations of the scan.
 - **We had expected ranges to be most of the deep reads.** A count showed that 0.6% to 0.9% of jobs were deep, that they took 9% to 16% of the CPU of the items' batches, and that two in three were lookups by id. An earlier trial had batched those only with each other, and gained nothing, presumably since they seldom come two at a time.
   What they cost was a reader's wake-up and three lone reads.
 

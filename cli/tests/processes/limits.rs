@@ -286,7 +286,7 @@ fn a_thousand_deep_offsets_in_one_read_cost_one_walk_of_the_list() {
 }
 
 /// Up to 14 of the writes wait in the session and its socket, and none may wait for long. So a machine on which the shard makes fewer
-/// in that time must shed some. An idle one makes about 24.
+/// in that time must shed some. An idle one makes about 20.
 #[test]
 fn a_pipeline_of_large_writes_to_a_far_shard_is_slowed_down_and_not_refused() {
     let env = TestEnv::new();

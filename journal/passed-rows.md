@@ -44,3 +44,6 @@ If the rows come too late, the taker's reads begin at the commit and not at the 
 
 - With two copies in every simulated cluster, one entry in four compared, and a panic at any difference, 80 seeds and 150 with damage passed. Their last processes had taken the rows of 72,000 lookups.
 - On real processes under 6,000 writes a second, we stopped one copy for a second, and killed and restarted the other. `liana check` then found no difference in 4.4 million rows, and the 25,924 items that we read back were right.
+- Afterwards, two stories with two copies no longer caught their planted defects, probably because the new messages shift the seed's jitter. Each now stages its race at twelve moments, and catches its defect again.
+
+The third and fourth rows of the table had a beat for reading other leaders, which has since been taken out. The first row had none.

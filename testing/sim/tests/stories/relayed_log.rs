@@ -113,9 +113,15 @@ fn a_copy_that_cannot_hear_its_relay_is_tried_ever_less_often_and_then_relayed_a
     cluster.audit()
 }
 
+/// Whether those entries last until the next outline depends on the seed's timing, so the loss is staged at several moments.
 #[test]
 fn entries_whose_outline_was_lost_are_not_taken_for_those_of_the_next() -> Checked {
+    (0..12).try_for_each(|step| stage_lost_outline(step * 17 * MS))
+}
+
+fn stage_lost_outline(delay: Micros) -> Checked {
     let (mut cluster, id) = with_copies(2, NEW_FORMAT)?;
+    cluster.run_for(delay)?;
     cluster.world.block_packets(&[PRIMARY], &[NEAR_SECOND]);
     write(&mut cluster, FOLLOWER, id)?;
     cluster.world.break_all_connections(NEAR_SECOND);

@@ -121,8 +121,13 @@ fn a_second_copy_that_is_behind_the_follower_does_not_answer() -> Checked {
     Ok(())
 }
 
+/// The race depends on the seed's timing, so it is staged at several moments.
 #[test]
 fn the_late_answer_to_a_hedge_of_one_round_is_not_given_to_the_next_round() -> Checked {
+    (0..12).try_for_each(|step| stage_late_answer_to_hedge(step * 17 * MS))
+}
+
+fn stage_late_answer_to_hedge(delay: Micros) -> Checked {
     let (mut cluster, ids) = two_copies(1)?;
     let (id, list) = (ids[0], tags(ids[0]));
     (1000..1100).try_for_each(|id2| save(&mut cluster, HOME_FOLLOWER, tag(id, id2)))?;
@@ -130,7 +135,7 @@ fn the_late_answer_to_a_hedge_of_one_round_is_not_given_to_the_next_round() -> C
     save(&mut cluster, HOME_FOLLOWER, Operation::Link { id1: id, kind: TAG, id2: id, edit })?;
     // This opens the stream.
     cluster.read(FOLLOWER, get(id))?;
-    cluster.run_for(SECOND)?;
+    cluster.run_for(SECOND + delay)?;
 
     let client = cluster.connect(FOLLOWER);
     cluster.world.delay_next_packet(PAIRED, FOLLOWER, 30 * MS);

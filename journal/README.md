@@ -144,7 +144,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Sleeping between iterations to form larger batches](pacing.md): our first way to save CPU on threads that are not saturated. Superseded.
 - [Pacing a follower's packets by its leader's replies](packet-pacing.md): why a small leader was just as busy under less load. Superseded.
 - [Batching by load, and not by sleeping](batching-by-load.md): what replaced the two entries above, and the two delays that are still worth their cost.
-- [Serving a busy proxy's clients in batches](proxy-sweep.md): what reading them late saves, and why only those that never write are.
+- [Serving a busy proxy's clients in batches](proxy-sweep.md): what it saves, and why reading them late was taken out.
 - [Sharing a follower's wake-ups among a fleet](beats.md): delaying only the connections that can wait, the proxy's tick, and where the memory goes.
 - [A leader's threads](leader-rounds.md): few threads awake, reads that workers share, a beat for followers, and why the one for other leaders lost.
 - [What waking threads costs the feed benchmark](waking-threads.md): the pool of readers, huge pages, and a wrong guess about level 0.

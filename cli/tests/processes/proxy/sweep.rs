@@ -1,4 +1,4 @@
-//! While the proxy gathers, it serves its clients in batches, and looks at some of them only before a tick.
+//! While the proxy gathers, it serves its clients in batches.
 
 use std::io::{BufRead, Write};
 use std::net::Shutdown;
@@ -9,7 +9,7 @@ use crate::harness::{Client, TestEnv, eventually};
 
 type Object = Option<(u64, String, String)>;
 
-/// More than make a connection count as one that only reads.
+/// Enough for a connection to have been swept for many ticks.
 const READS: usize = 70;
 
 struct SetOnDrop<'a>(&'a AtomicBool);

@@ -13,7 +13,6 @@ mod block;
 pub mod bulk_loads;
 mod control;
 pub mod feed_reads;
-mod habits;
 mod input;
 pub mod login;
 pub mod ordered;
@@ -24,6 +23,7 @@ mod plans;
 mod queue;
 mod read;
 mod reads;
+mod sweeping;
 
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -32,8 +32,6 @@ use liana_model::Millis;
 use liana_protocol::resp::{Code, Error, Protocol, Reply};
 
 use self::block::Block;
-use self::habits::Habits;
-pub use self::habits::Urgency;
 use self::input::Intake;
 use self::login::WrongPasswords;
 use self::ordered::Order;
@@ -93,7 +91,8 @@ pub struct Connection {
     pub opened_at: Millis,
     /// For how long the socket has taken none of the output.
     clogged_for: Millis,
-    habits: Habits,
+    /// Until then, its own task serves it.
+    unswept_until: Millis,
 }
 
 impl Connection {
@@ -125,7 +124,7 @@ impl Connection {
             lease_ends_at: Millis::MAX,
             opened_at: upstream.now,
             clogged_for: 0,
-            habits: Habits::default(),
+            unswept_until: 0,
         }
     }
 

@@ -262,7 +262,6 @@ impl Connection {
     }
 
     pub(super) fn submit(&mut self, mut draft: Draft, is_block: bool, upstream: &mut Upstream) -> Step {
-        self.habits.note_other();
         let is_late = draft.timeout.is_some_and(|timeout| upstream.now - self.intake.arrived_at >= timeout);
         if let Some(error) =
             is_late.then(Error::timeout_has_passed).or_else(|| self.intake.refusal(draft.kind == Kind::Query))

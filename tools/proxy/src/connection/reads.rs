@@ -69,7 +69,6 @@ impl Connection {
         upstream: &mut Upstream,
     ) -> Step {
         upstream.metrics.reads.inc();
-        self.habits.note_read();
         upstream.hedges.note_reads(read.items());
         if !self.intake.has_backlog() && self.pacing.backlog.is_empty() {
             self.pacing.shunned.clear();

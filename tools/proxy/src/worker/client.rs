@@ -15,7 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use super::socket::{self, ClientSocket};
 use super::wire::Wire;
 use super::{Accepted, READ_BYTES, Socket, Worker};
-use crate::connection::{Connection, ConnectionId, Urgency};
+use crate::connection::{Connection, ConnectionId};
 use crate::port::Sleeper;
 use crate::relay::Relay;
 
@@ -81,8 +81,8 @@ impl Worker {
             Some(tls) => Box::pin(self.shake_hands(id, tls, wire)).await?,
             None => ClientSocket::Plain(wire),
         };
-        while let Some(urgency) = poll_fn(|context| self.poll_client(id, &mut socket, context)).await? {
-            socket = self.lend_to_sweep(id, socket, urgency).await?;
+        while poll_fn(|context| self.poll_client(id, &mut socket, context)).await? {
+            socket = self.lend_to_sweep(id, socket).await?;
         }
         Ok(socket)
     }
@@ -103,22 +103,22 @@ impl Worker {
         .await
     }
 
-    /// Serves the client until it has finished, or until the sweep should take it, with that urgency.
+    /// Serves the client until the sweep should take it, or else until it has finished. Returns whether the sweep should.
     fn poll_client(
         &self,
         id: ConnectionId,
         socket: &mut ClientSocket,
         context: &mut Context,
-    ) -> Poll<io::Result<Option<Urgency>>> {
+    ) -> Poll<io::Result<bool>> {
         let relay = &mut *self.relay();
         let turn = self.take_turn(relay, id, socket, None, context)?;
         let Some(connection) = relay.connections.get_mut(id).filter(|_| turn != Turn::Finishes) else {
-            return Poll::Ready(Ok(None));
+            return Poll::Ready(Ok(false));
         };
         if turn == Turn::Yields {
             context.waker().wake_by_ref();
-        } else if let urgency @ Some(_) = connection.urgency(&relay.upstream) {
-            return Poll::Ready(Ok(urgency));
+        } else if connection.may_be_swept(&relay.upstream) {
+            return Poll::Ready(Ok(true));
         } else {
             connection.port.sleeper = Some(Sleeper::Task(context.waker().clone()));
         }

@@ -29,8 +29,7 @@ use tokio::time::{sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 
 pub use self::socket::Socket;
-use self::sweep::{Alarm, Polls, Sweep};
-use crate::connection::Urgency;
+use self::sweep::{Alarm, Sweep};
 use crate::metrics::Metrics;
 use crate::port::Sleeper;
 use crate::relay::{Relay, UPKEEP_EVERY};
@@ -73,18 +72,18 @@ pub fn spawn(
     sockets: UnboundedReceiver<Accepted>,
 ) -> io::Result<JoinHandle<()>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let polls = {
+    let poll = {
         let _inside = runtime.enter();
-        Polls::new()?
+        Sweep::poll()?
     };
-    let serve = move || LocalSet::new().block_on(&runtime, serve(number, settings, polls, sockets));
+    let serve = move || LocalSet::new().block_on(&runtime, serve(number, settings, poll, sockets));
     std::thread::Builder::new().name(format!("proxy-{number}")).spawn(serve)
 }
 
 async fn serve(
     number: u16,
     settings: Settings,
-    (polls, alarm): (Polls, Alarm),
+    (poll, alarm): (mio::Poll, Alarm),
     mut sockets: UnboundedReceiver<Accepted>,
 ) {
     let (chores, to_do) = unbounded_channel();
@@ -102,12 +101,12 @@ async fn serve(
         relay: Relay::new(number, upstream, *memory).into(),
         settings,
         scratch: vec![0; READ_BYTES].into(),
-        sweep: Sweep::new(polls).into(),
+        sweep: Sweep::new(poll).into(),
     });
     spawn_local(worker.clone().do_chores(to_do));
     spawn_local(worker.clone().keep_up());
     spawn_local(worker.clone().serve_swept());
-    spawn_local(worker.clone().look_at_once(alarm));
+    spawn_local(worker.clone().watch_swept(alarm));
     let mut clients = JoinSet::new();
     loop {
         tokio::select! {
@@ -118,7 +117,6 @@ async fn serve(
             Some(_) = clients.join_next() => worker.settings.metrics.clients.dec(),
         }
     }
-    worker.look(Urgency::BeforeTick);
     worker.relay().drain();
     _ = timeout(ANSWER_WITHIN, clients.join_all()).await;
 }
@@ -165,13 +163,11 @@ impl Worker {
     async fn tick(&self) {
         let mut due = Instant::now();
         loop {
-            self.look(Urgency::BeforeTick);
             let Some(period) = self.relay().upstream.tick() else { break };
             // Timers fire up to a millisecond late, which must not add up. Nor is a missed tick made up for.
             due = (due + period).max(Instant::now());
             sleep_until(due.into()).await;
         }
-        self.end_sweep();
     }
 
     async fn serve_link(&self, id: LinkId, address: &str) -> io::Result<()> {

@@ -2,9 +2,7 @@
 //!
 //! A client's state leaves the processor's caches between two of its requests. A task would wait for each part of it in turn, and for
 //! its own state too, whereas a batch asks for all of it at once. So a client's task lends its socket to the *sweep*, and has it back
-//! when the client needs more than a short turn, or when the gathering ends.
-//!
-//! The sweep has a poll for each [`Urgency`]. One of them never wakes the thread, and is looked at only just before a tick.
+//! when the client needs more than a short turn, or at its first turn after the gathering has ended.
 
 use std::future::poll_fn;
 use std::io;
@@ -23,7 +21,7 @@ use tokio::sync::oneshot;
 use super::Worker;
 use super::client::{Received, Turn};
 use super::socket::ClientSocket;
-use crate::connection::{ConnectionId, Urgency, prefetch_for_turns};
+use crate::connection::{ConnectionId, prefetch_for_turns};
 use crate::port::{Sleeper, Woken};
 use crate::prefetch::prefetch;
 use crate::relay::Relay;
@@ -32,7 +30,7 @@ use crate::relay::Relay;
 const BATCH: usize = 32;
 
 pub struct Sweep {
-    polls: Polls,
+    poll: mio::Poll,
     events: Events,
     clients: SecondaryMap<ConnectionId, Swept>,
     woken: Rc<Woken>,
@@ -40,49 +38,34 @@ pub struct Sweep {
     ready: Vec<ConnectionId>,
 }
 
-pub struct Polls {
-    at_once: mio::Poll,
-    before_tick: mio::Poll,
-}
-
-/// Is readable when the poll for [`Urgency::AtOnce`] has events.
+/// Is readable when the sweep's poll has events.
 pub type Alarm = AsyncFd<OwnedFd>;
 
 struct Swept {
     socket: ClientSocket,
-    urgency: Urgency,
     task: oneshot::Sender<io::Result<ClientSocket>>,
 }
 
-impl Polls {
+impl Sweep {
     /// Must be called within the thread's runtime.
     #[allow(unsafe_code)]
-    pub fn new() -> io::Result<(Polls, Alarm)> {
-        let polls = Polls { at_once: mio::Poll::new()?, before_tick: mio::Poll::new()? };
-        let descriptor = polls.at_once.registry().as_fd().try_clone_to_owned()?;
+    pub fn poll() -> io::Result<(mio::Poll, Alarm)> {
+        let poll = mio::Poll::new()?;
+        let descriptor = poll.registry().as_fd().try_clone_to_owned()?;
         // SAFETY: the alarm owns the descriptor, which therefore stays open.
         let alarm = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
-        Ok((polls, alarm))
+        Ok((poll, alarm))
     }
 
-    fn of(&mut self, urgency: Urgency) -> &mut mio::Poll {
-        match urgency {
-            Urgency::AtOnce => &mut self.at_once,
-            Urgency::BeforeTick => &mut self.before_tick,
-        }
-    }
-}
-
-impl Sweep {
-    pub fn new(polls: Polls) -> Sweep {
+    pub fn new(poll: mio::Poll) -> Sweep {
         let events = Events::with_capacity(BATCH);
-        Sweep { polls, events, clients: SecondaryMap::new(), woken: Rc::default(), ready: Vec::new() }
+        Sweep { poll, events, clients: SecondaryMap::new(), woken: Rc::default(), ready: Vec::new() }
     }
 
     /// Gives a socket back to its task, with the outcome of its last turn.
     fn give_back(&mut self, id: ConnectionId, outcome: io::Result<()>) {
-        let Some(Swept { mut socket, urgency, task }) = self.clients.remove(id) else { return };
-        let has_left = socket.wire().leave_sweep(self.polls.of(urgency).registry());
+        let Some(Swept { mut socket, task }) = self.clients.remove(id) else { return };
+        let has_left = socket.wire().leave_sweep(self.poll.registry());
         _ = task.send(outcome.and(has_left).map(|()| socket));
     }
 }
@@ -93,36 +76,33 @@ impl Worker {
         &self,
         id: ConnectionId,
         mut socket: ClientSocket,
-        urgency: Urgency,
     ) -> io::Result<ClientSocket> {
         let (task, given_back) = oneshot::channel();
         {
             let sweep = &mut *self.sweep.borrow_mut();
-            socket
-                .wire()
-                .join_sweep(sweep.polls.of(urgency).registry(), Token(id.data().as_ffi() as usize))?;
+            socket.wire().join_sweep(sweep.poll.registry(), Token(id.data().as_ffi() as usize))?;
             // One poll takes the events of all clients.
             if sweep.events.capacity() <= sweep.clients.len() {
                 sweep.events = Events::with_capacity(2 * sweep.clients.len());
             }
-            sweep.clients.insert(id, Swept { socket, urgency, task });
+            sweep.clients.insert(id, Swept { socket, task });
             sweep.woken.push(id);
         }
         given_back.await.map_err(io::Error::other)?
     }
 
-    pub(super) async fn look_at_once(self: Rc<Self>, alarm: Alarm) {
+    pub(super) async fn watch_swept(self: Rc<Self>, alarm: Alarm) {
         while let Ok(mut readiness) = alarm.readable().await {
             readiness.clear_ready();
-            self.look(Urgency::AtOnce);
+            self.look();
         }
     }
 
-    /// Takes the input of the clients that have that urgency.
-    pub(super) fn look(&self, urgency: Urgency) {
+    /// Takes the input of the clients that have had events.
+    fn look(&self) {
         let sweep = &mut *self.sweep.borrow_mut();
         // A poll that does not sleep fails only if a signal interrupts it.
-        while sweep.polls.of(urgency).poll(&mut sweep.events, Some(Duration::ZERO)).is_err() {}
+        while sweep.poll.poll(&mut sweep.events, Some(Duration::ZERO)).is_err() {}
         for event in &sweep.events {
             let id = KeyData::from_ffi(event.token().0 as u64).into();
             if let Some(client) = sweep.clients.get_mut(id) {
@@ -142,15 +122,6 @@ impl Worker {
             Poll::Pending
         })
         .await
-    }
-
-    /// Gives back the sockets that only a tick would look at. Each of the others goes at its next turn.
-    pub(super) fn end_sweep(&self) {
-        let sweep = &mut *self.sweep.borrow_mut();
-        let late = sweep.clients.iter().filter(|(_, client)| client.urgency == Urgency::BeforeTick);
-        for id in Vec::from_iter(late.map(|(id, _)| id)) {
-            sweep.give_back(id, Ok(()));
-        }
     }
 
     fn serve_ready(&self, sweep: &mut Sweep) {
@@ -173,13 +144,13 @@ impl Worker {
         let received = SmallVec::<[_; BATCH]>::from_iter(ids.iter().map(receive));
         relay.set_time(liana_os::steady());
         for (&id, received) in ids.iter().zip(received) {
-            let Some(Swept { socket, urgency, .. }) = sweep.clients.get_mut(id) else { continue };
+            let Some(Swept { socket, .. }) = sweep.clients.get_mut(id) else { continue };
             let turn =
                 received.and_then(|received| self.take_turn(relay, id, socket, Some(received), context));
             let now = relay.upstream.now;
             match (turn, relay.connections.get_mut(id)) {
                 (Ok(Turn::Sleeps), Some(it))
-                    if it.urgency(&relay.upstream) == Some(*urgency) && !socket.wire().is_full() =>
+                    if it.may_be_swept(&relay.upstream) && !socket.wire().is_full() =>
                 {
                     it.release_buffers();
                     it.port.sleeper = Some(Sleeper::Swept(sweep.woken.clone(), id));

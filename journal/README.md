@@ -116,7 +116,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [The feed in segments](feed-segments.md): tables that are merged once, and a retention that follows the disks.
 - [Measuring a deep store](deep-stores.md): a scale model of a large leader, and how far it can be trusted.
 - [Applying writes without waiting for the disk](applying-writes.md): prefetching rows, compared with replicating each write's effects.
-- [One copy reads an entry's rows for its region](passed-rows.md): a smaller gain than we had estimated, and none on quiet shards.
+- [One copy reads an entry's rows for its region](passed-rows.md): a smaller gain than we had estimated, for a second copy's independence. Left out.
 - [Where a deep leader's time for a write goes](deep-write-profile.md): a flat profile, four trials that lost, and what the scale model overstates.
 - [What a write costs each replica](write-cost.md): B-trees in the memtables, a filter of `ONCE` keys, and a target that we missed.
 - [Fuller entries, and rows read at the last moment](fuller-entries.md): a seventh less CPU for a write, and why its bytes stay.

@@ -1,5 +1,8 @@
 # One copy reads an entry's rows for its region
 
+**Built in f2e52084, and left out.** It saved about 1 µs of a render's 80, and nothing on quiet shards. For that, one wrong row could spread from a copy to the next, past a check of one entry in 32.
+A second copy is there to be independent, so the gain was not worth it. The rest of this entry describes the design as it was built.
+
 ## The problem
 
 With two copies in a region, a render's tenth of a write is applied twice. That cost the leaders 24 µs a render, or about 120 for a write at each replica, and our target was 16.
@@ -12,7 +15,7 @@ The estimate came from [replicating effects](applying-writes.md), which also spa
 |---|---|
 | The second copy takes the rows that the entry *writes* | Not built. It would still have to run the commands, for the state that is only in memory, such as its locks, its outbox and its streams. |
 | The first copy sends the rows that it read as it applies the entry | Not built. The second would apply every entry later than the first, and would share its stalls, which is what a second copy is there to hide. |
-| **The first copy sends them as soon as it has read them, before the commit** | [Chosen](../core/state/src/prefetch/passed_rows.rs). A commit across regions leaves time for that. |
+| **The first copy sends them as soon as it has read them, before the commit** | Built. A commit across regions leaves time for that. |
 
 Rows that are sent early belong to an earlier state than the entry's, and the two copies are seldom at the same one. The prefetch already had rules for a read that finishes late, so a passed row is treated as such a read.
 It is used only if the taker reserved the row no later than the giver's state, and has reached that state, in the same history and term, and with the same nonce.
@@ -36,7 +39,7 @@ So a temporary switch turned the passing on and off every two seconds within one
 
 In the first two runs, a replica also read 1.2 and 1.0 KB less from its disk for a write. A passed write puts about 0.9 KB on the region's network.
 
-**The messages take back a quarter to two thirds of the gain, and all of it on quiet shards.** There an entry has about one write, and each message costs both replicas a further flush. We kept it there all the same, since it still spares the disk, and a threshold would be one more rule.
+**The messages take back a quarter to two thirds of the gain, and all of it on quiet shards.** There an entry has about one write, and each message costs both replicas a further flush.
 
 If the rows come too late, the taker's reads begin at the commit and not at the append. That delays one entry by at most a read, and the next entries are read at once. We did not time a lone write.
 

@@ -86,7 +86,6 @@ impl Input {
                 Relayed::Outcome { .. } | Relayed::DeliveryWatch(_) => 0,
             },
             Message::Group { message: GroupMessage::Snapshot(chunk), .. } => chunk.rows.0.len(),
-            Message::Group { message: GroupMessage::Rows(_, rows), .. } => rows.bytes(),
             Message::Group { message, .. } => message.entries().iter().map(|(_, data)| data.len()).sum(),
             _ => 0,
         };

@@ -19,7 +19,6 @@ pub mod ledger;
 pub mod load;
 pub mod once;
 pub mod origin;
-pub mod passed_rows;
 pub mod pipeline;
 pub mod purge;
 pub mod recovery;

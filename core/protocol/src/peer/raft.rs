@@ -7,7 +7,6 @@
 use bytes::{Buf, Bytes};
 use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
-use liana_model::passed_rows::PassedRows;
 use liana_model::{Millis, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -90,8 +89,6 @@ pub enum GroupMessage {
         /// The index before the first entry that is missing.
         after: u64,
     },
-    /// The rows that the sender has read for an entry of this history. It takes [`Format::BOUNDED`].
-    Rows(HistoryId, PassedRows),
 }
 
 /// An append without its entries.
@@ -217,7 +214,6 @@ impl GroupMessage {
             | GroupMessage::RelayEntries { .. }
             | GroupMessage::RelayedEntries(_)
             | GroupMessage::RelayFailed { .. }
-            | GroupMessage::Rows(..)
             | GroupMessage::Received { .. }
             | GroupMessage::SnapshotProgress(..) => None,
         }

@@ -17,7 +17,7 @@
 //! 3. The result of a read fills only a row that no such write has reached.
 //!
 //! Nearly every `ONCE` key is new, and the [`OnceFilter`] saves the reads for those. [`KnownCursors`] saves those for
-//! outbox cursors. In a region with several copies, one reads the rows and [passes](passed_rows) them to the others.
+//! outbox cursors.
 //!
 //! A prefetch never changes what an entry does. A row that is not in the cache is read on the spot. That happens
 //! when a read set was mispredicted, when memory is short, and when the read met damage, which the replica then
@@ -26,7 +26,6 @@
 mod cursors;
 mod memory_tries;
 mod once_filter;
-mod passed_rows;
 mod queue;
 mod read_set;
 mod rows;
@@ -39,7 +38,6 @@ use liana_model::list::List;
 
 use self::cursors::KnownCursors;
 use self::once_filter::OnceFilter;
-use self::passed_rows::Taker;
 pub use self::queue::{FetchedRows, PrefetchQueue, PrefetchRead, PrefetchResults};
 use self::queue::{PageRequest, PrefetchMemory, Request, ReservedRow, WantedRows};
 use self::read_set::{Lookup, Prediction};
@@ -54,7 +52,6 @@ pub struct Lookahead {
     pub rows: RowCache,
     once_filter: OnceFilter,
     cursors: KnownCursors,
-    taker: Taker,
     /// The prepared entries, which are consecutive, and start with the next to be applied.
     entries: VecDeque<PreparedEntry>,
     entry_bytes: usize,
@@ -74,11 +71,7 @@ struct PreparedEntry {
     bytes: usize,
     new_objects: usize,
     read_set: Vec<RowHandle>,
-    /// These include the reads that are put off.
     unfinished_reads: usize,
-    /// The reads that another copy is expected to make.
-    put_off: Vec<WantedRows>,
-    has_rows_to_pass: bool,
 }
 
 impl Lookahead {
@@ -96,9 +89,7 @@ impl Lookahead {
 
     /// Forgets the prepared entries and their rows.
     pub(super) fn restart(&mut self) {
-        let Lookahead { once_filter, mut taker, .. } = std::mem::take(self);
-        taker.forget_rows();
-        *self = Lookahead { once_filter, taker, ..Lookahead::default() };
+        *self = Lookahead { once_filter: std::mem::take(&mut self.once_filter), ..Lookahead::default() };
     }
 
     #[inline]
@@ -109,7 +100,7 @@ impl Lookahead {
     pub fn memory(&self) -> PrefetchMemory {
         PrefetchMemory {
             entries: self.entry_bytes + self.rows.table_bytes(),
-            values: self.rows.value_bytes() + self.taker.bytes(),
+            values: self.rows.value_bytes(),
             filters: self.once_filter.bytes(),
         }
     }
@@ -145,14 +136,12 @@ impl Lookahead {
         }
     }
 
-    /// Returns whether this was the last read of an entry.
-    pub fn finish_read(&mut self, fetched: FetchedRows) -> bool {
+    pub fn finish_read(&mut self, fetched: FetchedRows) {
         if let Some(page) = fetched.once_page {
-            self.once_filter.finish_page(fetched.entry, *page);
-            return false;
+            return self.once_filter.finish_page(fetched.entry, *page);
         }
         let Ok(offset) = self.entries.binary_search_by_key(&fetched.entry, |prepared| prepared.number) else {
-            return false;
+            return;
         };
         self.entries[offset].unfinished_reads -= 1;
         // The entry has not been applied, so its handles are still valid.
@@ -162,13 +151,12 @@ impl Lookahead {
         if let Some((handle, head)) = fetched.head {
             self.rows.fill_head(handle, head);
         }
-        self.entries[offset].unfinished_reads == 0
     }
 
     /// Reserves the lookup's rows, and adds them to the read set. Returns what must be read for them, if anything.
-    fn reserve(&mut self, lookup: Lookup, applied: u64, read_set: &mut Vec<RowHandle>) -> Option<WantedRows> {
+    fn reserve(&mut self, lookup: Lookup, read_set: &mut Vec<RowHandle>) -> Option<WantedRows> {
         let mut reserve = |key| {
-            let (handle, is_new) = self.rows.reserve(&key, applied);
+            let (handle, is_new) = self.rows.reserve(&key);
             read_set.push(handle);
             (ReservedRow { key, handle }, is_new)
         };
@@ -229,24 +217,15 @@ impl StateMachine {
             queue.push_page(PageRequest { prefix: self.prefix, number, first });
         }
         let mut read_set = Vec::with_capacity(2 * lookups.len());
-        let mut wanted = Vec::with_capacity(lookups.len());
-        wanted.extend(
-            lookups
-                .into_iter()
-                .filter_map(|lookup| lookahead.reserve(lookup, self.applied.index, &mut read_set)),
-        );
-        let unfinished_reads = wanted.len();
-        if !lookahead.taker.awaits(position.index) {
-            let shard = self.prefix.shard;
-            std::mem::take(&mut wanted)
-                .into_iter()
-                .for_each(|wanted| queue.push(Request { shard, entry: number, wanted }));
+        let mut unfinished_reads = 0;
+        for lookup in lookups {
+            if let Some(wanted) = lookahead.reserve(lookup, &mut read_set) {
+                queue.push(Request { shard: self.prefix.shard, entry: number, wanted });
+                unfinished_reads += 1;
+            }
         }
-        let bytes = size_of::<PreparedEntry>()
-            + data.len()
-            + size_of_val(commands)
-            + size_of_val(&read_set[..])
-            + size_of_val(&wanted[..]);
+        let bytes =
+            size_of::<PreparedEntry>() + data.len() + size_of_val(commands) + size_of_val(&read_set[..]);
         lookahead.entry_bytes += bytes;
         lookahead.new_objects += new_objects;
         let prepared = PreparedEntry {
@@ -259,8 +238,6 @@ impl StateMachine {
             new_objects,
             read_set,
             unfinished_reads,
-            put_off: wanted,
-            has_rows_to_pass: unfinished_reads > 0,
         };
         lookahead.entries.push_back(prepared);
     }

@@ -74,14 +74,6 @@ impl WantedRows {
         }
     }
 
-    pub(super) fn handles(&self) -> impl Iterator<Item = RowHandle> {
-        let (first, second) = match self {
-            WantedRows::Row(row) | WantedRows::Object(row) | WantedRows::LeftObject(row) => (row, None),
-            WantedRows::Link { head, time } => (head, Some(time)),
-        };
-        std::iter::once(first).chain(second).map(|row| row.handle)
-    }
-
     fn is_object(&self) -> bool {
         matches!(self, WantedRows::Object(_) | WantedRows::LeftObject(_))
     }
@@ -158,7 +150,6 @@ pub struct PrefetchQueue {
     unfinished: VecDeque<u64>,
     reads_numbered: u64,
     entries_numbered: u64,
-    saved_lookups: u64,
     memory_tries: MemoryTries,
     max_in_flight: usize,
     /// The memory of each replica that has prepared any entries, and the sum.
@@ -180,7 +171,6 @@ impl PrefetchQueue {
             unfinished: VecDeque::new(),
             reads_numbered: 0,
             entries_numbered: 0,
-            saved_lookups: 0,
             memory_tries: MemoryTries::default(),
             max_in_flight: MAX_IN_FLIGHT / workers,
             held: Map::default(),
@@ -226,15 +216,6 @@ impl PrefetchQueue {
     pub(super) fn next_entry_number(&mut self) -> u64 {
         self.entries_numbered += 1;
         self.entries_numbered
-    }
-
-    /// How many lookups have been answered by the rows that other copies have passed on.
-    pub fn saved_lookups(&self) -> u64 {
-        self.saved_lookups
-    }
-
-    pub(super) fn count_saved_lookups(&mut self, count: usize) {
-        self.saved_lookups += count as u64;
     }
 
     pub(super) fn push(&mut self, request: Request) {
@@ -524,7 +505,7 @@ mod tests {
         for entry in 0..1000 {
             let key = CopyPrefix { shard: 1, copy: 0 }.item(liana_model::Key::object(entry));
             batch.put(Space::Graph, key.clone(), row.clone());
-            let wanted = WantedRows::Object(ReservedRow { handle: cache.reserve(&key, 0).0, key });
+            let wanted = WantedRows::Object(ReservedRow { handle: cache.reserve(&key).0, key });
             queue.push(Request { shard: 1, entry, wanted });
         }
         batch.write().unwrap();
@@ -558,7 +539,7 @@ mod tests {
             let shard = entry as ShardId % 3;
             let key = CopyPrefix { shard, copy: 0 }.item(liana_model::Key::object(entry));
             batch.put(Space::Graph, key.clone(), Bytes::from(vec![entry as u8; 150 << 10]));
-            let wanted = WantedRows::Object(ReservedRow { handle: cache.reserve(&key, 0).0, key });
+            let wanted = WantedRows::Object(ReservedRow { handle: cache.reserve(&key).0, key });
             queues[usize::from(shard)].push(Request { shard, entry, wanted });
         }
         batch.write().unwrap();
@@ -583,7 +564,7 @@ mod tests {
 
     #[test]
     fn a_small_entry_does_not_wait_for_all_the_lookups_of_another_shard() {
-        let (handle, _) = RowCache::default().reserve(&RawKey::default(), 0);
+        let (handle, _) = RowCache::default().reserve(&RawKey::default());
         let request = |shard, entry| Request {
             shard,
             entry,

@@ -23,7 +23,7 @@ const FEW_ROWS: usize = 64;
 const ROW_OVERHEAD: usize = 256;
 
 /// Where a row is kept, from its reservation to its release.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct RowHandle(u32);
 
 /// The rows that a replica's prepared entries need.
@@ -35,16 +35,6 @@ pub struct RowCache {
     rows: Slab<Row>,
     index: HashTable<RowHandle>,
     value_bytes: usize,
-    /// A row that another copy has passed on has differed from this copy's.
-    has_difference: bool,
-}
-
-/// Where a row's value has come from.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Source {
-    Read,
-    Passed,
-    Written,
 }
 
 struct Row {
@@ -52,13 +42,10 @@ struct Row {
     hash: u64,
     /// The outer `None` means that the row has been neither read nor written yet.
     value: Option<Option<Bytes>>,
-    source: Source,
     /// What was kept of an object for which there was no room. It counts only while there is no `value`.
     head: Option<Box<ObjectHead>>,
     /// How many reservations have not been released.
     reservations: u32,
-    /// The index of the last entry that had been applied at the first of them. The row has seen every later write.
-    reserved_after: u64,
 }
 
 impl Row {
@@ -81,21 +68,13 @@ impl RowCache {
     }
 
     /// Keeps the row until the handle is released. Also returns whether the row is new, and so must be read.
-    pub(super) fn reserve(&mut self, key: &RawKey, applied: u64) -> (RowHandle, bool) {
+    pub(super) fn reserve(&mut self, key: &RawKey) -> (RowHandle, bool) {
         if let Some(handle) = self.find(key) {
             self.rows[handle.0 as usize].reservations += 1;
             return (handle, false);
         }
         let hash = hash_of(key);
-        let row = Row {
-            key: RawKey::from_slice(key),
-            hash,
-            value: None,
-            source: Source::Read,
-            head: None,
-            reservations: 1,
-            reserved_after: applied,
-        };
+        let row = Row { key: RawKey::from_slice(key), hash, value: None, head: None, reservations: 1 };
         let handle = RowHandle(self.rows.insert(row) as u32);
         self.index.insert_unique(hash, handle, |other| self.rows[other.0 as usize].hash);
         (handle, true)
@@ -111,43 +90,15 @@ impl RowCache {
         self.value_bytes -= row.value_bytes();
         self.index.find_entry(row.hash, |other| *other == handle).ok().expect("each row is indexed").remove();
         if self.rows.is_empty() && self.rows.capacity() > FEW_ROWS {
-            *self = RowCache { has_difference: self.has_difference, ..RowCache::default() };
+            *self = RowCache::default();
         }
     }
 
     /// Takes the result of a read, unless a write has overtaken it.
     pub(super) fn fill(&mut self, handle: RowHandle, value: Option<Bytes>) {
-        let row = &self.rows[handle.0 as usize];
-        if row.value.is_none() || row.source == Source::Passed {
-            self.has_difference |= row.value.as_ref().is_some_and(|passed| *passed != value);
-            self.set(handle, value, Source::Read);
+        if self.value(handle).is_none() {
+            self.set(handle, value);
         }
-    }
-
-    /// Takes the row that another copy had after the entry at index `read_after`, which this copy must have applied too.
-    pub(super) fn fill_passed(&mut self, key: &RawKey, value: Option<Bytes>, read_after: u64) {
-        let is_followed = |handle: &RowHandle| self.rows[handle.0 as usize].reserved_after <= read_after;
-        let Some(handle) = self.find(key).filter(is_followed) else { return };
-        match &self.rows[handle.0 as usize] {
-            Row { value: None, .. } => self.set(handle, value, Source::Passed),
-            Row { value: Some(own), source: Source::Read, .. } => self.has_difference |= *own != value,
-            Row { .. } => {}
-        }
-    }
-
-    pub(super) fn take_difference(&mut self) -> bool {
-        std::mem::take(&mut self.has_difference)
-    }
-
-    /// Those of the rows that have a value, each once, and with its key as another copy needs it.
-    pub(super) fn known_rows(&self, handles: &[RowHandle]) -> impl Iterator<Item = (Bytes, Option<Bytes>)> {
-        let mut handles = handles.to_vec();
-        handles.sort_unstable();
-        handles.dedup();
-        handles.into_iter().filter_map(|handle| {
-            let row = &self.rows[handle.0 as usize];
-            Some((Bytes::copy_from_slice(&row.key[CopyPrefix::LENGTH..]), row.value.clone()?))
-        })
     }
 
     pub(super) fn fill_head(&mut self, handle: RowHandle, head: Box<ObjectHead>) {
@@ -175,14 +126,14 @@ impl RowCache {
     /// Passes a write on to the row, if the cache has the row.
     fn update(&mut self, key: &RawKey, value: impl FnOnce() -> Option<Bytes>) {
         if let Some(handle) = self.find(key) {
-            self.set(handle, value(), Source::Written);
+            self.set(handle, value());
         }
     }
 
-    fn set(&mut self, handle: RowHandle, value: Option<Bytes>, source: Source) {
+    fn set(&mut self, handle: RowHandle, value: Option<Bytes>) {
         let row = &mut self.rows[handle.0 as usize];
         self.value_bytes -= row.value_bytes();
-        (row.value, row.source) = (Some(value), source);
+        row.value = Some(value);
         self.value_bytes += row.value_bytes();
     }
 }
@@ -288,7 +239,7 @@ impl<'a> Rows<'a> {
         let rows = self.cache.rows.iter().filter(|(_, row)| range.contains(&row.key));
         let cleared: Vec<_> = rows.map(|(at, _)| RowHandle(at as u32)).collect();
         for handle in cleared {
-            self.cache.set(handle, None, Source::Written);
+            self.cache.set(handle, None);
         }
         self.batch.clear(Space::Graph, range);
     }

@@ -13,7 +13,6 @@ mod loads;
 mod moves;
 mod once;
 mod outbox;
-mod passed_rows;
 mod purges;
 mod recovery;
 mod writes;

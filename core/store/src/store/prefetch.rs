@@ -35,11 +35,6 @@ impl Store {
         self.node.log_memory.used()
     }
 
-    /// How many lookups the region's other copies have saved the store.
-    pub fn saved_lookups(&self) -> u64 {
-        self.prefetches.saved_lookups()
-    }
-
     /// How many rows the store has read from the engine on its own thread, because no prefetch had supplied them.
     pub fn blocking_reads(&self) -> u64 {
         self.batch.engine_reads()

@@ -49,13 +49,7 @@ impl Totals {
         let world = &cluster.world;
         let counts = cluster.clients.counts;
         let relayed = world.relay_counts();
-        let stores = world.nodes().into_iter().filter_map(|node| world.store(node));
-        let saved = stores.map(|stores| stores.iter().map(|it| it.saved_lookups()).sum::<u64>()).sum();
-        let relays = [
-            ("appends relayed", relayed.outlines),
-            ("relays that failed", relayed.failures),
-            ("lookups saved by passed rows", saved),
-        ];
+        let relays = [("appends relayed", relayed.outlines), ("relays that failed", relayed.failures)];
         self.outcomes.extend(relays.into_iter().filter(|&(_, count)| count > 0));
         Totals {
             runs: 1,

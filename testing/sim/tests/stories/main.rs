@@ -56,7 +56,6 @@ mod one_sided_links;
 mod origins;
 mod outbox_numbers;
 mod outdated_configs;
-mod passed_rows;
 mod pipelines;
 mod placements;
 mod plans;

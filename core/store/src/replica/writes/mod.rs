@@ -3,7 +3,7 @@
 //! 1. The primary accepts the command, and queues it with the others of this event-loop iteration ([`proposals`]).
 //! 2. The next flush puts the queued commands into one log entry ([`propose`]), which Raft replicates.
 //! 3. While the entry is replicated and synced, other threads read the rows that it will need, unless those are in
-//!    memory ([`prefetch`]), or another copy in the region reads them ([`passed_rows`]).
+//!    memory ([`prefetch`]).
 //! 4. When the entry is committed, every replica applies it ([`apply`]). The replica that proposed it also reports each
 //!    command's result, as an [`Event::Decided`](crate::Event::Decided), and so does one that has [`forwarded`] it.
 //!    [`feed_ends`] notes when the feed grew.
@@ -20,7 +20,6 @@ mod forwarded;
 mod id_pace;
 pub(crate) mod load_steps;
 mod locks;
-mod passed_rows;
 mod prefetch;
 mod proposals;
 mod propose;

@@ -33,12 +33,6 @@ impl Replica {
             let position = LogPosition { term: entry.term, index: entry.index };
             state.prepare(position, &entry.data, &self.node.topology, queue);
         }
-        if state.take_passed_rows(committed, queue) {
-            tracing::error!(
-                self.shard,
-                "a row differs from that of the region's other copy; run `liana check`"
-            );
-        }
         for fetched in queue.read_from_memory(self.shard, batch) {
             state.lookahead.finish_read(fetched);
         }
@@ -46,13 +40,13 @@ impl Replica {
         Ok(())
     }
 
-    /// Takes the result of one read. Returns whether a flush now has an entry to apply, or rows to pass on.
+    /// Takes the result of one read. Returns whether a committed entry can be applied now.
     pub(crate) fn finish_prefetch(&mut self, mut fetched: FetchedRows, queue: &mut PrefetchQueue) -> bool {
         if !queue.has_room_for_rows() {
             fetched.drop_values();
         }
-        let has_all_rows = self.state.lookahead.finish_read(fetched);
+        self.state.lookahead.finish_read(fetched);
         queue.note_memory(self.shard, self.state.lookahead.memory());
-        has_all_rows && (self.can_apply() || self.is_giver())
+        self.can_apply()
     }
 }

@@ -1,11 +1,10 @@
 //! One client, or one follower, cannot exhaust a node.
 
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use liana_model::cluster::Topology;
-use liana_protocol::send_times::MAX_BACKLOG_WAIT;
 
 use crate::harness::{
     Client, DevCluster, List, Process, TestEnv, eventually, peak_mebibytes, read_until_closed,
@@ -285,8 +284,6 @@ fn a_thousand_deep_offsets_in_one_read_cost_one_walk_of_the_list() {
     assert!(answers.iter().map(|(_, _, links)| links[0].0).eq(offsets.map(|offset| 150_000 - offset)));
 }
 
-/// Up to 14 of the writes wait in the session and its socket, and none may wait for long. So a machine on which the shard makes fewer
-/// in that time must shed some. An idle one makes about 20.
 #[test]
 fn a_pipeline_of_large_writes_to_a_far_shard_is_slowed_down_and_not_refused() {
     let env = TestEnv::new();
@@ -297,27 +294,9 @@ fn a_pipeline_of_large_writes_to_a_far_shard_is_slowed_down_and_not_refused() {
         pipeline.cmd("OBJ.UPDATE").arg(id).arg(vec![0u8; 1 << 20]);
     }
     let mut client = connect(&env.address());
-    let (lines, start) = (BufReader::new(client.try_clone().unwrap()).lines(), Instant::now());
-    let reader =
-        std::thread::spawn(move || Vec::from_iter(lines.map(|line| (line.unwrap(), start.elapsed()))));
     client.write_all(&[pipeline.get_packed_pipeline(), b"QUIT\r\n".into()].concat()).unwrap();
-    let lines = reader.join().unwrap();
-    let made = lines.windows(2).filter(|it| it[0].0 == "*3" && it[1].0 == ":1");
-    let made = Vec::from_iter(made.map(|it| it[0].1));
-    let shed = Vec::from_iter(
-        lines.iter().filter(|(line, _)| line.starts_with("-OVERLOADED") || line.starts_with("-UNKNOWN")),
-    );
-    assert_eq!(made.len() + shed.len(), 48, "{lines:?}");
-    let was_slow_before = |shed_at| {
-        let stretches = [Duration::ZERO]
-            .iter()
-            .chain(&made)
-            .map(|&from| from..from + Duration::from_millis(MAX_BACKLOG_WAIT));
-        stretches
-            .filter(|it| it.end <= shed_at)
-            .any(|it| made.iter().filter(|&at| it.contains(at)).count() < 14)
-    };
-    assert!(shed.iter().all(|&&(_, at)| was_slow_before(at)), "made at {made:?}, and {shed:?}");
+    let replies = read_until_closed(client);
+    assert_eq!(replies.matches("*3\r\n:1\r\n").count(), 48, "{replies}");
 }
 
 #[test]

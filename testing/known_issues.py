@@ -32,6 +32,7 @@ INTRODUCTION = """\
 These bugs are open, and the likeliest come first. The chances are estimates for one operator, and not measurements.
 `make test` runs [the tests of each](../testing/known-issues.toml) as expected failures.
 `make heavy-known-issues` runs those that need idle cores or much disk.
+Until [format 14 is finalised](operate/runbook.md#upgrade), a cluster also keeps the bugs whose fixes [need it](../CHANGELOG.md).
 The journal lists [further suspicions that have no test](../journal/open-suspicions.md).
 The fault model has [the losses and wrong answers that Liana cannot prevent](reference/fault-model.md#what-liana-cannot-prevent)."""  # noqa: E501
 

@@ -7,6 +7,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Refusals and delays
 
+- By reading, a step of a follower's clock can still [refuse a held write that is rerouted](bugs/clock-step-expires-held-write.md).
 - `liana-sim --isolation --seeds 8134` has an atomic read refused with no fault, at bda735c4. It was not traced.
 - A bootstrap that came 0.1 s after a follower's start once overlooked the history in its saved cache.
 - Leaders that a recovery gave up can [stop the recovered side](bugs/leftovers-stop-recovered-cluster.md) if the catalog was not recovered, and once made its shards lost.

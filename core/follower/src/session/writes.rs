@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use liana_health::Stage;
+use liana_model::ShardId;
 use liana_model::access::Access;
 use liana_protocol::resp::{Code, WriteRequest};
 use liana_protocol::send_times::{MAX_BACKLOG_WAIT, backlog_refusal};
@@ -11,7 +12,7 @@ use super::block_order::{Cluster, Released};
 use super::new_ids::NewIds;
 use super::state::Session;
 use super::thread_state::ThreadState;
-use crate::job::{JobKind, PartitionJob, Path, ReplyId, WriteDeadline, WriteJob, error_reply};
+use crate::job::{JobKind, PartitionJob, Path, ReplyId, ShardAge, WriteDeadline, WriteJob, error_reply};
 use crate::monitoring::Trace;
 use crate::shared::{Gauge, NodeView, Shared};
 use crate::timeouts::{COMMIT_SLACK, HANDOVER_PAUSE, TIME_TO_COMMIT};
@@ -85,6 +86,7 @@ impl Session {
             placing: new_ids.placing(&request),
             homes: new_ids.homes.into(),
             admin_password: self.admin_password_for(&request.operation),
+            taken_at_age: (may_be_held && request.once.is_some()).then(|| age_of(shard, view.shared)),
             request,
             shard,
             inverse_shard,
@@ -196,4 +198,9 @@ impl Session {
         self.defines.remove(&reply_id);
         self.past.end_write(reply_id);
     }
+}
+
+fn age_of(shard: ShardId, shared: &Shared) -> ShardAge {
+    let status = shared.route_status(shard);
+    ShardAge { shard, history: status.history, age: status.age }
 }

@@ -273,7 +273,6 @@ fn a_write_that_its_session_holds_does_not_outlive_its_key_while_the_clocks_are_
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_held_write_outlasts_the_correction_of_its_followers_clock() -> Checked {
     let mut cluster = start_with_round_trips(150.0)?;
     let [home, near, _] = ids_in_each_region(&cluster);
@@ -286,7 +285,7 @@ fn a_held_write_outlasts_the_correction_of_its_followers_clock() -> Checked {
         commands.extend(send(&mut cluster, HOME.follower, &writes));
         cluster.run_for(50 * MS)?;
     }
-    assert!(codes(&mut cluster, commands)?.iter().all(|code| code == "ok"), "the defect");
+    assert!(codes(&mut cluster, commands)?.iter().all(|code| code == "ok"));
     Ok(())
 }
 

@@ -80,6 +80,7 @@ fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bo
         was_returned: false,
         has_waited: false,
         taken_at_us: 0,
+        taken_at_age: None,
         path: Path::Direct,
         placing: Placing::Direct,
         homes: Box::default(),

@@ -7,6 +7,10 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Refusals and delays
 
+- `liana follow` once exited with "Connection reset" while it and Liana were killed at random. It was not traced.
+- A first `liana changes` into a pipe of another user begins with an empty line, since it may not mark that pipe.
+- After a recovery, `liana status` once listed an unfinished purge with 400 links left. Nobody checked whether it went on.
+- A leader still has [one network thread](leader-rounds.md#the-network-thread), which by our estimate fills when about 14 cores are busy.
 - By reading, a step of a follower's clock can still [refuse a held write that is rerouted](bugs/clock-step-expires-held-write.md).
 - `liana-sim --isolation --seeds 8134` has an atomic read refused with no fault, at bda735c4. It was not traced.
 - A bootstrap that came 0.1 s after a follower's start once overlooked the history in its saved cache.

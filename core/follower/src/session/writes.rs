@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use liana_health::Stage;
-use liana_model::ShardId;
 use liana_model::access::Access;
+use liana_model::{Now, ShardId};
 use liana_protocol::resp::{Code, WriteRequest};
 use liana_protocol::send_times::{MAX_BACKLOG_WAIT, backlog_refusal};
 
@@ -12,7 +12,7 @@ use super::block_order::{Cluster, Released};
 use super::new_ids::NewIds;
 use super::state::Session;
 use super::thread_state::ThreadState;
-use crate::job::{JobKind, PartitionJob, Path, ReplyId, ShardAge, WriteDeadline, WriteJob, error_reply};
+use crate::job::{JobKind, PartitionJob, Path, ReplyId, TakenAt, WriteDeadline, WriteJob, error_reply};
 use crate::monitoring::Trace;
 use crate::shared::{Gauge, NodeView, Shared};
 use crate::timeouts::{COMMIT_SLACK, HANDOVER_PAUSE, TIME_TO_COMMIT};
@@ -86,7 +86,7 @@ impl Session {
             placing: new_ids.placing(&request),
             homes: new_ids.homes.into(),
             admin_password: self.admin_password_for(&request.operation),
-            taken_at_age: (may_be_held && request.once.is_some()).then(|| age_of(shard, view.shared)),
+            taken_at: request.once.map(|_| taken_now(shard, view.shared, thread.now)),
             request,
             shard,
             inverse_shard,
@@ -96,7 +96,6 @@ impl Session {
             has_asked: false,
             was_returned: false,
             has_waited: false,
-            taken_at_us: thread.now.wall_us,
             path: Path::Direct,
             has_few_pending_writes,
             last_chance: None,
@@ -200,7 +199,7 @@ impl Session {
     }
 }
 
-fn age_of(shard: ShardId, shared: &Shared) -> ShardAge {
+fn taken_now(shard: ShardId, shared: &Shared, now: Now) -> Box<TakenAt> {
     let status = shared.route_status(shard);
-    ShardAge { shard, history: status.history, age: status.age }
+    Box::new(TakenAt { wall_us: now.wall_us, shard, history: status.history, age: status.age })
 }

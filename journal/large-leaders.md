@@ -75,3 +75,64 @@ We wrote this after the run above, and before renting again.
 
 So each region gets as few leaders as can lose one and still keep two copies: three, of eight cores, with 80 replicas each. It gets eight followers and twelve application hosts of four cores, which can offer 96,000 renders a second through proxies, and more in batches.
 That is 534 cores with the idle machines and an observer. The builds take turns at rising rates. Then, at 70% of the highest rate that was on time, we kill a leader and later a follower of the same region, under `liana verify`.
+
+## Five regions, on 534 cores
+
+**This is far below Threadleaf's size**: 280 of these cores are the servers'. The hosts were as busy as in the run on 2,008 cores. [The figures](../docs/scale.md#five-regions-on-534-cores) have both builds' trials.
+The table is 8bc01bd3, in the better of its two trials at 240,000 renders a second through 60 proxies.
+
+| Phase | The limit | It took | Half had finished | 90% had | The last | Why the last were last |
+|---|---|---|---|---|---|---|
+| Loading 1.2 GiB, by 60 hosts | 7 s¹ | 95 s | 86 s | 93 s | 95 s | Waiting for the leaders: the last had the usual work and a calm host |
+| Warming 40 followers, to 15% of misses | 0.1 s² | 70 s | 19 s | 70 s | 350 s | A slower machine, which lost 36% and lent its slots |
+| A render | 10 ms³ | 26 ms | 26 ms | 91 ms | p99 7.9 s; 0.2% failed | Slower machines: 81% of the late renders began on the quarter of application hosts that lost over 30% |
+| Its first round | 3.4 ms | 7.3 ms | 7.3 ms | 30 ms | p99 6.6 s; 8.8 s | The same. Such a host's 512 clients are all busy, and renders queue for them. |
+| Its second | 3.4 ms | 8.0 ms | 8.0 ms | 28 ms | p99 78 ms; 602 ms | We did not trace these |
+| Its third | 3.4 ms | 8.2 ms | 8.2 ms | 28 ms | p99 77 ms; 598 ms | The same |
+| The servers' CPU for a render | 27 µs⁴ | 173 µs | | | | Followers 68, and leaders 105. With batching clients at 600,000 a second, 45 and 77. |
+
+¹ Each leader must receive 0.8 GiB and write it twice, and we saw a disk write 250 MB/s. The leaders really wrote 25 times their data. 3f0fbc8e took 85 s, in one load.
+² A cache of 39 MiB at 313 MB/s. A cache fills only on demand, and the load paused from second 22 to 60, for the other build's turn.
+³ Three pings of 3.1 ms, and one more in the third of rounds that have a miss.
+⁴ The floors of [the whole job](the-whole-job.md), from a machine of the same kind.
+
+| % of each machine's cores | Computing | Sending and reading: kernel | Tunnel and probes | On disk | Taken by the host | Idle |
+|---|---|---|---|---|---|---|
+| Loading, until 90%: leaders | 22 | 16 | 9 | 16 | 14 | 23 |
+| 240,000 through proxies: leaders | 12 | 9 | 13 | 8 | 21 | 37 |
+| Followers | 5 | 5 | 26 | 0 | 20 | 44 |
+| Application hosts | 7 | 13 | 16 | 0 | 19 | 46 |
+| 840,000 in batches: leaders | 21 | 16 | 12 | 20 | 20 | 10 |
+| Followers | 10 | 6 | 30 | 0 | 15 | 38 |
+| Application hosts | 7 | 3 | 26 | 0 | 17 | 48 |
+
+At 240,000 the machines mostly waited. Of a typical round's 8 ms, 3.1 were a ping's time, and 1.6 the follower with its misses. The rest was ticks, beats and queues.
+
+### What the later build gained
+
+**Its leaders cost 17% to 33% less up to 360,000 renders a second, and made half as many switches.** In the second turn at 240,000 they cost 105 µs against 135: workers 29 against 45, readers 34 against 50, and the network thread 18 against 16.
+At 840,000, where batches are full anyway, they cost a tenth less. Followers cost the same, within the noise. Through proxies it shed nothing in these trials, and 3f0fbc8e shed in two of its six.
+Up to 360,000 neither was clearly more punctual. Beyond that the later build had 5 to 9 points more on time, in one trial each.
+
+Syncing, which had taken 11 µs or more in one region, took one or two here in both builds. We guess that entries wait for the distant voters, and so are fuller.
+
+### What gives way
+
+1. **Through proxies, the starved application hosts**, from the lowest rate. At 120,000 a second, hosts that lost under 10% were 0.01% and 0.6% late in two trials, and those that lost over 30% were 15% late.
+2. **Then the starved leaders' disk reads**, from 300,000 a second. A read took a leader that lost 60% of its time 3 to 8 ms, and a calm one 0.2 to 1.5. Followers moved their misses to the prompter copy, as they should.
+   But in São Paulo all three leaders were starved, and half of its renders were late or refused at 420,000.
+3. **Then every leader's disk.** At 600,000 every region shed. The calm leaders, which had taken over the others' misses, made 60,000 to 69,000 reads a second, and we had timed such disks at 73,000 to 91,000 with nothing else to do.
+   A batch of the store's reads took 3.7 ms, from 0.8 at 120,000. The leaders' own processes used 3 of their 8 cores.
+
+**The network thread was not the limit**: at these higher rates it used at most 0.36 of a core. Past the limit a render got no dearer (77 µs at 600,000, and 74 at 840,000), but 28% of the renders failed at 840,000, and the leaders stalled their writes 97 times.
+A last trial at 600,000, just after the faults and with the leaders losing 36% of their time, was only 33% on time. In its profile of a leader, readers took 33%, workers 27%, compactions 22% and the network thread 7%.
+
+So at full size we expect the disks' reads to give way before the leaders' CPU. A render makes one, so **a leader with such a disk serves about 60,000 renders a second, however many cores it has.** More memory at the followers is the remedy that we have measured.
+
+### The faults
+
+We had planned one run, at 70% of the highest rate that was on time. Only 120,000 was, and only once, so we ran both at 84,000 and at 70% of the highest rate at which nothing was shed. [The figures](../docs/scale.md#killing-a-leader-and-a-follower) have both.
+**Neither kept 99.9%, even before its first fault.** Virginia, which had the faults, was no later after them than before, except by 0.6 points without void seconds at 84,000. In that run 84 writes failed, at the leader's death.
+
+The second run failed `liana verify`, and we did not repeat it. Its elections were prompt: the last write that found no primary was sent about a second after the kill. The long pauses were refusals by followers of Frankfurt and São Paulo, which are [still open](open-suspicions.md#on-starved-hosts-in-five-regions).
+The restarted leader caught up in 12 s in the first run, and in about 30 in the second. `liana verify` did not judge the limit of 5 s on a failover in either, nor the change feed.

@@ -48,6 +48,16 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - With `--raft-log-size 1KiB` and a slow `--snapshot-rate`, one replica was once sent nine snapshots in a row. Beyond that limit, the log is kept only up to the bytes of the snapshot that have been sent, so writes that outrun a transfer may void it.
 - In [the fleet's trial](fleet-trial.md#the-whole-trial) on an idle machine, 4% of the changes took over a second to reach `liana verify`, and up to 6 s. The delays came during the leaders' upgrade, and their cause is untraced.
 
+## On starved hosts in five regions
+
+These come from [one run on 534 cores](large-leaders.md#five-regions-on-534-cores), at 8bc01bd3. None has been reproduced on one machine, so none has a test.
+
+- **Followers answered `OVERLOADED` for over 30 s with no fault in their region**, at 252,000 renders a second, and `liana verify` found [convergence violated](../docs/results/machines/scarce-servers/8bc01bd3/verify-4200.txt) 4,731 times. The five cases that it printed were refusals, and no read was stale for over a second.
+  In São Paulo two leaders lost 60% of their time, and the third had 3.7 idle cores and a disk at a quarter of its limit. The followers shed 2.5 million reads as `misses`. With three leaders, a third of the shards have both copies on the starved two.
+- **Those followers refused writes too**, 55,000 in two regions. One probe's writes paused for 31 s, although no write found its shard without a primary.
+- Followers still shed as `saturated` while their processes use a sixth of their cores: a quarter of what was shed at 600,000 renders a second. [The guess](where-the-time-goes.md#what-stands-in-the-way) is still that stolen time counts as work.
+- **The controller never settles on such hosts.** The config changed 290 times in 21 minutes (255 at 3f0fbc8e), with up to 68 of 121 shards moving at once. Machines were found slow, cleared and found slow again within a minute. Once `liana status` showed three shards without a primary, before any fault.
+
 ## Scripts that fail on contended cores
 
 ### `blocking_clients_slow_down.py`

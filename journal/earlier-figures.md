@@ -691,3 +691,52 @@ The earlier build is 028a7722. The later, 129f7619, adds [growing buffers](sizin
 | Its writes that failed, of about 380,000 and 620,000 | | 0, 0, 0 | **4,199, 6,742, 1,976** |
 
 - The flood keeps 24,576 writes in flight, whatever the leader can take. At 129f7619 they gathered at the busiest shard, where some timed out. No acknowledged write was lost.
+
+## The projection before the whole job was measured
+
+**Its 520 machines left out the cold misses.** [The present projection](../docs/scale.md#a-projection-threadleaf) starts from one benchmark that has them.
+
+**This is arithmetic, and not a measurement.** Suppose a social network, Threadleaf, whose peak is 200 million renders and 4 million writes a second, on 8 TB in five regions and 4,096 shards.
+Its machines have 32 cores, and are half busy. The aim is 300 of them, which allows 24 µs for a render. **The measured costs give 520 if the clients batch their reads, and [880 if they are independent](#with-independent-clients).** Both need hosts that are not shared.
+
+Both columns start from [the run of 250 nodes](small-nodes-at-scale.md#growth). That run has Threadleaf's share of writes, and its CPU includes each write at all ten replicas.
+From 2,000 to 4,000 renders a second for each node, its CPU fits a line: 0.17 cores for each node, and 33 µs for each render. The slope is 33 µs at 25 nodes too, and 38 at 100.
+The first column extends that line to one large node on each machine. The second takes the whole cost at the highest rate that was offered, 76 µs, on nodes of one core.
+
+**Both add 8 µs for compaction**, which that run hardly had. In [a scale model of a store of 285 GB](../docs/benchmarks.md#a-deep-store), compactions and flushes cost each replica about 40 µs for a write,
+and it wrote 8.3 KB in all. Fifty renders bring one write, at ten replicas. That needs [the largest buffers](../docs/operate/runbook.md#large-stores), and so more free disk than the table has. With the smallest it is twice as much.
+
+| | At 41 µs a render | At 84 µs |
+|---|---|---|
+| Machines in all | **520** | **1,050** |
+| Followers and leaders in each region | 28 and 76 | 69 and 141 |
+| Cache on each machine, for 2 TB in a region | 19 GB | 10 GB |
+| Disk of each leader, for two copies and half of it free | 420 GB | 230 GB |
+| Replicas on each leader | 108 | 58 |
+| Writes that each leader applies, besides their inverses | 105,000 a second | 57,000 |
+| What it writes to its disk | **0.9 GB a second** | 0.5 GB |
+| Reads of the store at each leader, which are 14% of all reads | 740,000 a second | 400,000 |
+| Traffic from leaders to each follower, besides its replies to clients | 12 Gbit/s | 5 Gbit/s |
+| Traffic between regions, in all: the run's 150 Gbit/s, less [what relays save](../docs/benchmarks.md#what-a-second-copy-costs) | 90 Gbit/s | 90 Gbit/s |
+
+**The disks would wear out.** A day at the peak writes 75 TB on each leader of the first column, and so overwrites its disk 180 times. Drives are commonly rated for one to three such writes a day,
+so endurance, and not capacity, decides how much flash a leader needs. **No leader has been shown to take either column's writes**: on a virtual machine's disk, the model took about 41,000 a second.
+
+Thousands of shards add little to this. [4,096 idle replicas](../docs/benchmarks.md#the-number-of-shards) cost a fifth of a core, which makes two cores for the whole cluster. A write costs most when it has a log entry to itself.
+Each shard of the run took at most 50 writes a second, and Threadleaf's would take 1,000, so their entries would be fuller. At equal load for each node, 1,600 shards on 1,000 nodes cost 6% more than 400 on 250, though on other machines.
+[The costs on one machine](cells-on-real-machines.md#the-projection) give a similar total without compaction: about 460 machines, where the first column would have 420.
+
+**The least certain part is that a large node is as cheap for each render as a small one.** A follower on 16 cores [served only six times](../docs/benchmarks.md#blocking-clients-and-many-cores) as much as on one. [Nodes of eight cores](../docs/scale.md#five-regions-on-2008-cores) cost 137 µs or more for a render, on starved hosts.
+The leaders' disks come next, since the run's stores were in the page cache, and few disks take half a million reads a second beside such writes. More cache is the cheaper remedy, because these machines would have memory to spare. TLS and proxies are not counted.
+
+### With independent clients
+
+The run's load generators put many renders in each packet, which a fleet of application processes cannot do. This estimate starts from [`make bench-fleet`](../docs/benchmarks.md#a-fleet-of-independent-clients) instead, which has all regions' writes at one copy on a shallow store.
+
+| For a render | µs | From |
+|---|---|---|
+| Followers and the first copy, through proxies | 54 | `make bench-fleet` |
+| The first copy's compactions, flushes and reads from disk | 5 | A tenth of a write, at 54 of the 103 µs of `make bench-deep` |
+| The second copy | 10 | A tenth of a whole write |
+| The servers in all | **70**, from the unrounded parts | That makes **880 machines**, or 750 with one copy. |
+| The proxies, which run on the application's hosts | 106 | That is 21,000 busy cores, beside the servers' 14,000. |

@@ -1,5 +1,7 @@
 # Probation for new entries
 
+**[The whole job](the-whole-job.md#afterwards) showed only 2% to 7% fewer misses.** It has writes, and its caches had been full for under a minute.
+
 ## The problem
 
 A render has 0.75 misses, and each costs a leader 22 µs and a follower about 6. So a tenth fewer misses saves 2 µs, which is more than any one change to a follower's code.

@@ -67,3 +67,67 @@ The next table is the baseline's calmest run. The floors are the study's, which 
   With clients that batch, the leaders' disk gives way first: at 80,000 a second, followers shed 3% to 7% of the renders.
 
 The table put wake-ups first, then reads of the disk, and then copies. Compaction, which we had expected to matter, is a twentieth.
+
+## Afterwards
+
+**At 8bc01bd3 the servers cost 0.77 of the baseline at half load, and the target was 0.75.** [The benchmarks](../docs/benchmarks.md#the-whole-main-job) have every run, from clean builds that alternated.
+That machine was about a tenth slower than the one above. These are the medians, in µs for a render.
+
+| Before, after | At half load | At 54,000 a second | The floor |
+|---|---|---|---|
+| Followers | 38.2, 35.5 | 37.5, 35.0 | 16 |
+| Leaders | 72.5, 50.4 | 64.1, 45.3 | 11 |
+| Their readers | 29.8, 19.4 | 27.8, 19.9 | 6 |
+| Their network threads, which now run most small rounds | 17.4, 20.1 | 8.5, 10.6 | 3, with the workers |
+| Their workers' threads | 15.0, 1.1 | 16.0, 4.0 | |
+| Flushes and compactions | 3.3, 3.5 | 7.6, 7.1 | 1 |
+| Times that a leader's thread is switched in | 0.93, 0.41 | 0.60, 0.34 | |
+| Misses | 0.73, 0.72 | 0.76, 0.70 | |
+| A render's median, ms | 20, 20 | 25, 20 | 0.3 |
+| Its slowest 1% | 29, 29 | 112, 91 | |
+
+In one profile, on a host that took 28%, waking and waiting were 17% of the leaders, starting reads 13%, sending and receiving 8%, writing and syncing 7%, and copying and allocating 14%.
+
+| Change | What it gained by itself, on a shared machine |
+|---|---|
+| [Rounds, joint reads and a beat for followers](leader-rounds.md) | A twentieth to a fifth of a leader's threads. By the switches, they are most of the gain here, but we did not time them apart on this benchmark. |
+| [Cheaper gets and scans](cold-misses.md) | About 2 µs of the readers for a miss, and no kernel threads past the disk's limit |
+| [Probation](probation.md) | 15% of the misses, in one pair of runs without writes |
+| [The proxy's sweep](proxy-sweep.md) | 5% of the proxy |
+| Left out: [passing rows to the second copy](passed-rows.md) | About 1 µs |
+| Left out: [a beat for other leaders](leader-rounds.md#what-lost-a-beat-for-other-leaders) | 12% of a leader's threads, for 5% of a write's wait. With it, b9dfda48's leaders cost 47.5 µs at half load in its one calm run, and a write took 169 ms in place of 163. |
+
+### Did anything get slower?
+
+These alternate 3f0fbc8e and 8bc01bd3 on a machine whose host took up to 15%, and the first three rows ran beside each other. Most differences are smaller than those between equal runs.
+
+| | 3f0fbc8e | 8bc01bd3 | Ratio of medians |
+|---|---|---|---|
+| `make bench` on eight cores, in thousands of renders/s/core | 35.8, 33.6, 30.3 | 36.4, 31.9, 27.5 | **0.95** |
+| `make bench-disk` | 22.0, 21.5, 16.8 | 24.3, 21.9, 18.4 | 1.02 |
+| `make compare-release`, the servers' µs: TLS | 163, 132, 100 | 156, 130, 117 | 0.99 |
+| Two copies | 180, 178, 181 | 177, 182, 177 | 0.98 |
+| 255 shards | 161, 156, 158 | 144, 164, 159 | 1.00 |
+| `moving-hot-set` | 147, 153, 138 | 121, 159, 155 | **1.06** |
+| `deep-paging` | 137, 151, 147 | 136, 148, 145 | 0.99 |
+| `fat-payloads` | 173, 177, 183 | 171, 184, 178 | 1.01 |
+| `make measure-commits`, the median ms of an object | 220, 207, 215 | 207, 210, 208 | 0.97 |
+| Of a link with an inverse | 368, 366, 361 | 374, 362, 365 | 1.00 |
+| A lone client's requests a second, in five runs: hits | 9,100 to 13,000 | 6,700 to 12,500 | **0.90** |
+| Misses | 2,100 to 4,500 | 2,000 to 3,600 | **0.93** |
+| Writes | 530 to 1,190 | 310 to 1,010 | 1.07 |
+| HTTP, on one connection and on 16 | 2,200 to 6,100; 16,500 to 32,300 | 2,200 to 4,600; 19,100 to 26,400 | **0.90; 0.86** |
+
+So these runs do not show that a lone client, HTTP and `make bench` are no slower.
+
+## What stands in the way
+
+We are three times the floor at the highest rate.
+
+| Obstacle | The measurement | What we would try |
+|---|---|---|
+| **Every packet from another leader wakes threads** | A beat for them took 12% off a leader's threads. | That beat, if 6 to 10 ms of a write's 163 are for sale, or one that only the hops which no client awaits would keep. |
+| **Batches of disk reads are small** | A batch costs about 55 µs whatever its size. A miss costs 26 µs here, and 13 in batches of 80. | Holding misses longer, for which p99 has no room. |
+| **The followers' packets** | Sending and receiving are 44% of a follower, at two packets for a render. | A longer tick, for which p99 has no room either. |
+| **A write's cost is spread thin** | [No function has 4%](deep-write-profile.md). | Fewer rows for a write, which needs a new format. |
+| **The proxy's system calls** | [Reading clients late](proxy-sweep.md) saved 18%, and no such run kept p99 under 30 ms. | That again, on an idle machine. |

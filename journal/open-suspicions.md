@@ -18,7 +18,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - While rebooted voters wait for a paused leader or a dead follower, [cached reads are refused](bugs/cached-reads-refused-while-voters-await-dead-leader.md) for up to 20 s.
 - [The bound on a leader's memory for blocks](bounded-blocks.md) has gaps, and one block of caps can still stall a worker for about a second. A backup holds all of a cut's late writes in memory.
 - On busy cores, [some floods of writes](flooded-shards.md#the-wait-to-aim-for) stopped for a whole second, and thousands ended in `UNKNOWN`. [The long run of a deep store](sizing-the-store.md) stalled, since its compactions have the lowest priority.
-- In the check's run of an hour, 16 writes failed 5 to 6 s after a cut of 330 s had healed, and a follower that woke from a pause of 150 s closed new connections for a second. Neither was traced.
+- In the check's run of an hour, 16 writes failed 5 to 6 s after a cut of 330 s had healed. It was not traced.
 - While 15 nodes were rolled and their regions' copies changed, about 1% of renders and 0.4% of writes failed. It was not traced.
 - A paused `liana backup` in `tools_under_faults` once died with no output. It did not recur in 16 runs.
 - On real hosts with much steal time, followers [shed hits as `saturated`](where-the-time-goes.md#what-stands-in-the-way) while they used a fifth of their cores.

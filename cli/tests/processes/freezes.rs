@@ -65,6 +65,21 @@ fn a_follower_makes_no_write_that_has_waited_in_a_socket_or_a_backlog_through_a_
     });
 }
 
+#[test]
+fn a_follower_answers_the_reads_of_connections_that_it_accepts_on_waking_from_a_long_suspend() {
+    let env = TestEnv::with_fault_injection();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --threads 2");
+    dev.fault(&format!("pause {FROZEN}"));
+    let mut reader = TcpStream::connect(dev.node(FROZEN).client.as_ref().unwrap()).unwrap();
+    reader.write_all(b"OBJ.GET 1\r\nQUIT\r\n").unwrap();
+    pretend_suspend(&dev.data_folder(FROZEN), 600);
+    dev.fault(&format!("resume {FROZEN}"));
+
+    // The read may be refused, since the follower has lost its streams.
+    let replies = read_until_closed(reader);
+    assert!(replies.ends_with("\r\n+OK\r\n"), "{replies:?}");
+}
+
 /// The steps of the clock are too short to count as a freeze of the follower.
 #[test]
 fn a_follower_makes_no_keyed_write_that_has_waited_for_its_client_to_read_or_to_send_the_rest() {

@@ -61,6 +61,7 @@ mod admission;
 mod auditor;
 mod charges;
 mod context;
+mod fair_queue;
 mod fallback;
 mod feed;
 mod gate;

@@ -26,8 +26,14 @@ use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::{Key, Map, NodeId, Now, ShardId, Version, Watermark, mix64};
 use liana_source::Source;
 
-/// Beyond this, the kept changes are forgotten, and the misses of their items wait for the source.
+use super::{detached, footprint};
+
+/// Beyond this, a shard's kept changes are forgotten, and the misses of their items wait for the source.
 const MAX_KEPT_BYTES: Limit = Limit::new("a detour's bytes", 256 << 10, 512);
+/// Nor may they and their index take more than an equal share of this, since all shards are on a detour while a region's only leader is down.
+const FOLLOWER_BYTES: usize = 24 << 20;
+/// What an item takes without its changes: its shared vector, and its place in a hash table that may be half empty.
+const ITEM_BYTES: usize = size_of::<(Vec<Change>, [usize; 2])>() + 2 * size_of::<(Key, Arc<Vec<Change>>)>();
 /// The same for one item, each of whose misses must apply all of its changes.
 const MAX_CHANGES_OF_ITEM: Limit = Limit::new("a detour's changes of one item", 256, 1);
 /// With 8,000 forgotten items, one other item in 200 is taken for changed. A full filter sends every miss to the source.
@@ -46,6 +52,8 @@ struct Detour {
     slots: BTreeSet<Slot>,
     kept: Map<Key, Arc<Vec<Change>>>,
     kept_bytes: usize,
+    /// The same with the index, which for small changes takes more than they do.
+    memory: usize,
     forgotten: BloomFilter,
 }
 
@@ -63,7 +71,7 @@ impl Detour {
         self.slots.contains(&slot_of(key.id)) && !self.forgotten.may_contain(hash(key))
     }
 
-    fn keep(&mut self, change: &Change) {
+    fn keep(&mut self, change: &Change, share: usize) {
         fail::fail_point!("detour-ignores-changes", |_| ());
         if !self.knows_changes_of(change.key) {
             return;
@@ -74,10 +82,11 @@ impl Detour {
             self.kept.remove(&change.key);
             return self.note_forgotten(change.key);
         }
-        Arc::make_mut(changes).push(change.clone());
         self.kept_bytes += change.size();
-        if MAX_KEPT_BYTES.is_passed_by(self.kept_bytes) {
-            self.kept_bytes = 0;
+        self.memory += footprint(change) + if changes.is_empty() { ITEM_BYTES } else { 0 };
+        Arc::make_mut(changes).push(detached(change));
+        if MAX_KEPT_BYTES.is_passed_by(self.kept_bytes) || self.memory > share {
+            (self.kept_bytes, self.memory) = (0, 0);
             std::mem::take(&mut self.kept).into_keys().for_each(|key| self.note_forgotten(key));
         }
     }
@@ -132,6 +141,7 @@ impl Detours {
                 slots: owned.chain(subscriptions.slots()).collect(),
                 kept: Map::default(),
                 kept_bytes: 0,
+                memory: 0,
                 forgotten: BloomFilter::new(FILTER_BYTES),
             }));
         }
@@ -139,8 +149,9 @@ impl Detours {
     }
 
     pub(super) fn keep(&mut self, shard: ShardId, changes: &[Change]) {
+        let share = FOLLOWER_BYTES / self.present.len();
         if let Some(detour) = &mut self.present[usize::from(shard)] {
-            changes.iter().for_each(|change| detour.keep(change));
+            changes.iter().for_each(|change| detour.keep(change, share));
         }
     }
 
@@ -198,5 +209,34 @@ impl Detours {
         fail::fail_point!("changed-item-passes-for-unchanged", |_| detour.began_at.version);
         let last_change = detour.kept.get(&key).and_then(|changes| changes.last());
         last_change.map_or(detour.began_at.version, |change| change.version).min(watermark)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use liana_model::change::Effect;
+
+    use super::*;
+
+    #[test]
+    fn the_detours_of_many_shards_keep_little_in_all_and_none_of_the_buffers_that_changes_came_in() {
+        const SHARDS: ShardId = 255;
+        let mut detours = Detours::new(SHARDS.into());
+        detours.present.fill_with(|| {
+            let (slots, forgotten) = ((0..400).map(slot_of).collect(), BloomFilter::new(FILTER_BYTES));
+            let (began_at, kept) = Default::default();
+            Some(Box::new(Detour { began_at, slots, kept, kept_bytes: 0, memory: 0, forgotten }))
+        });
+        let buffer = Bytes::from(vec![0; 64 << 10]);
+        for (shard, id) in (0..SHARDS).flat_map(|shard| (0..400).map(move |id| (shard, id))) {
+            let effect = Effect::State(buffer.slice(..400));
+            detours.keep(shard, &[Change { key: Key::object(id), version: id + 1, effect }]);
+        }
+
+        let items = detours.present.iter().flatten().flat_map(|detour| detour.kept.values());
+        let kept: usize = items.flat_map(|changes| changes.iter()).map(Change::size).sum();
+        assert!((1..FOLLOWER_BYTES).contains(&kept), "{kept} bytes are kept");
+        assert!(buffer.is_unique());
     }
 }

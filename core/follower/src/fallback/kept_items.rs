@@ -16,6 +16,8 @@ use liana_model::list::List;
 use liana_model::object::Object;
 use liana_model::{Key, Map, ShardId, Version};
 
+use super::{detached, footprint};
+
 /// The limit for the whole follower. Beyond it nothing more is kept, and the items concerned may be refused.
 const FOLLOWER_BYTES: usize = 16 << 20;
 /// What an item takes without its changes or state, in a hash table that may be half empty.
@@ -189,17 +191,10 @@ impl KeptItems {
     }
 }
 
-/// A vector may have twice the capacity that it needs.
-fn footprint(change: &Change) -> usize {
-    size_of::<Change>() + change.size()
-}
-
-/// A copy that does not pin the buffer in which the change arrived, or `None` if the change is not that of one link.
+/// A copy to keep, or `None` if the change is not that of one link.
 fn copy_of(change: &Change) -> Option<Change> {
-    let Effect::List { follows, removed, ref added } = change.effect else { return None };
-    let added = added.as_ref().map(|(position, data)| (*position, Bytes::copy_from_slice(data)));
-    (follows <= change.version)
-        .then_some(Change { effect: Effect::List { follows, removed, added }, ..*change })
+    matches!(change.effect, Effect::List { follows, .. } if follows <= change.version)
+        .then(|| detached(change))
 }
 
 #[cfg(test)]

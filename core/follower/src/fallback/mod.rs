@@ -31,7 +31,8 @@ mod seen_versions;
 mod unsent_versions;
 mod written_items;
 
-use liana_model::change::Change;
+use bytes::Bytes;
+use liana_model::change::{Change, Effect};
 use liana_model::subscriptions::Subscriptions;
 use liana_model::{Key, ShardId, Version, Watermark};
 
@@ -41,6 +42,23 @@ pub use self::seen_versions::SeenVersion;
 use self::seen_versions::{CONNECTION_ITEMS, FOLLOWER_ITEMS, SeenVersions};
 pub use self::unsent_versions::ConnectionVersions;
 pub use self::written_items::versions_written;
+
+/// A copy that does not pin the buffer in which the change arrived.
+fn detached(change: &Change) -> Change {
+    let effect = match change.effect {
+        Effect::State(ref state) => Effect::State(Bytes::copy_from_slice(state)),
+        Effect::List { follows, removed, ref added } => {
+            let added = added.as_ref().map(|(position, data)| (*position, Bytes::copy_from_slice(data)));
+            Effect::List { follows, removed, added }
+        }
+    };
+    Change { effect, ..*change }
+}
+
+/// The memory of a detached change, in a vector that may have twice the capacity that it needs.
+fn footprint(change: &Change) -> usize {
+    size_of::<Change>() + change.size()
+}
 
 /// What one partition remembers in case its shards fall back.
 pub struct Fallbacks {

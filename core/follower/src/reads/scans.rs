@@ -20,7 +20,7 @@ use crate::shared::Gauge;
 use crate::timeouts::READ_TIMEOUT;
 
 /// With this many pages unanswered in all partitions, further scans are shed.
-pub(super) const MAX_SCANS: usize = 64;
+const MAX_SCANS: usize = 64;
 
 #[derive(Default)]
 pub struct Scans {

@@ -6,8 +6,11 @@
 //! 2. The source reads the page, at that position or a later one.
 //!
 //! A command goes on to further pages and shards while it has room and time.
+//!
+//! Pages are large, so only a few commands may be *running*: awaiting a page, or holding one. The others wait between the two
+//! steps, where connections take turns.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::scan::ScanError;
 use liana_model::type_scan::{ScannedItem, TypePage, TypeScan};
@@ -15,15 +18,19 @@ use liana_model::{Key, Millis, NodeId, ShardId, Version};
 use liana_protocol::peer::Message;
 use liana_protocol::resp::{Code, Error, Protocol, Reply, ScanCursor, TypeScanRequest};
 
-use super::scans::{MAX_SCANS, busy};
+use super::scans::busy;
 use crate::context::PartitionContext;
+use crate::fair_queue::FairQueue;
 use crate::gate::{RequiredFreshness, ShardFloors, Summary};
 use crate::job::{AnswerContent, ClientId, JobKind, PartitionJob, ReadJob, ReplyId, error_reply};
-use crate::shared::{Gauge, PartitionView};
+use crate::shared::PartitionView;
 use crate::timeouts::{READ_TIMEOUT, SCAN_GOES_ON_FOR, TICK};
 
 /// A command takes no further page once its items have this much data.
 const REPLY_BYTES: usize = 512 << 10;
+/// How many commands may be running, and how many may be unanswered, in all partitions together.
+const MAX_RUNNING: usize = 48;
+const MAX_UNANSWERED: usize = 16_384;
 
 /// One command, whose cursor moves on as its pages arrive.
 pub(crate) struct TypeScanJob {
@@ -45,6 +52,11 @@ pub(crate) struct TypeScanJob {
 pub struct TypeScans {
     /// By the number of the request that each awaits.
     waiting: BTreeMap<u64, (Box<TypeScanJob>, Step)>,
+    /// The requests in `waiting` whose commands are running.
+    running: BTreeSet<u64>,
+    /// The commands that have passed the gate, and await their turn to run.
+    queued: FairQueue<Box<TypeScanJob>>,
+    queue_length: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,19 +110,47 @@ impl TypeScanJob {
 }
 
 impl TypeScans {
-    pub fn len(&self) -> usize {
-        self.waiting.len()
+    pub fn running(&self) -> usize {
+        self.running.len()
     }
 
     pub fn submit(&mut self, job: Box<TypeScanJob>, context: &mut PartitionContext) {
-        if self.len() + context.usage.others(Gauge::Scans) >= MAX_SCANS {
+        let holds_page = job.items.is_some();
+        let is_full = self.waiting.len() + self.queue_length >= MAX_UNANSWERED / context.shared.partitions();
+        if is_full || (holds_page && !self.has_room(context)) {
             return job.fail(&busy(), context);
         }
-        self.ask_gate(job, context);
+        self.ask_gate(job, holds_page, context);
     }
 
-    fn ask_gate(&mut self, mut job: Box<TypeScanJob>, context: &mut PartitionContext) {
+    /// Whether another command may run. No command is queued while this holds.
+    fn has_room(&self, context: &PartitionContext) -> bool {
+        self.running.len() < MAX_RUNNING.div_ceil(context.shared.partitions())
+    }
+
+    /// The shard may have changed while a command was queued, so it passes the gate again.
+    fn run_queued(&mut self, context: &mut PartitionContext) {
+        while self.has_room(context)
+            && let Some(job) = self.queued.pop(|_| 1, |_| true)
+        {
+            self.queue_length -= 1;
+            self.ask_gate(job, true, context);
+        }
+    }
+
+    /// Removes the command that awaits this request, and gives its turn to the next.
+    fn take(&mut self, request: u64, context: &mut PartitionContext) -> Option<Box<TypeScanJob>> {
+        let (job, _) = self.waiting.remove(&request)?;
+        self.running.remove(&request);
+        self.run_queued(context);
+        Some(job)
+    }
+
+    fn ask_gate(&mut self, mut job: Box<TypeScanJob>, is_running: bool, context: &mut PartitionContext) {
         let request = context.next_request();
+        if is_running {
+            self.running.insert(request);
+        }
         let mut read = ReadJob::new(job.client, job.protocol, job.shard(), Key::object(0), job.arrived_at);
         read.demand.required.floor = floor_of(job.cursor()).max(job.last_own_write());
         read.demand.sees_all_writes = job.sees_all_writes;
@@ -128,6 +168,7 @@ impl TypeScans {
         view: &PartitionView,
         context: &mut PartitionContext,
     ) {
+        let may_run = self.running.contains(&request) || self.has_room(context);
         let Some((job, step)) = self.waiting.get_mut(&request) else { return };
         *step = Step::TurnedAway { was_busy: false };
         let (shard, source) = (job.shard(), context.source(job.shard()));
@@ -135,6 +176,12 @@ impl TypeScans {
         if job.cursor().floor == 0 {
             job.cursor().floor = view.watermark(shard).version;
         }
+        if !may_run {
+            let (job, _) = self.waiting.remove(&request).expect("it was found above");
+            self.queue_length += 1;
+            return self.queued.push_back(job.client, job);
+        }
+        self.running.insert(request);
         job.load = job.load.max(view.shard(shard).bulk_load);
         let scan = TypeScan {
             shard,
@@ -149,7 +196,7 @@ impl TypeScans {
     }
 
     pub fn refused(&mut self, request: u64, error: &Error, context: &mut PartitionContext) {
-        if let Some((job, _)) = self.waiting.remove(&request) {
+        if let Some(job) = self.take(request, context) {
             job.fail(error, context);
         }
     }
@@ -160,14 +207,12 @@ impl TypeScans {
         page: Result<TypePage, ScanError>,
         context: &mut PartitionContext,
     ) {
-        let Some((mut job, _)) = self.waiting.remove(&request) else { return };
+        let Some((_, step)) = self.waiting.get_mut(&request) else { return };
         let TypePage { items, next } = match page {
             Ok(page) => page,
-            Err(reason) => {
-                self.waiting.insert(request, (job, Step::TurnedAway { was_busy: reason == ScanError::Busy }));
-                return;
-            }
+            Err(reason) => return *step = Step::TurnedAway { was_busy: reason == ScanError::Busy },
         };
+        let mut job = self.take(request, context).expect("it was found above");
         match next {
             Some(position) => job.cursor().position = position,
             None => job.request.cursor = job.request.after(job.shard()),
@@ -191,13 +236,22 @@ impl TypeScans {
             // The gate's own refusal names the cause, and is due at the same time.
             let grace = if step == Step::AtGate && job.items.is_none() { 2 * TICK } else { 0 };
             if job.deadline() + grace <= context.now.steady {
+                self.running.remove(&request);
                 job.fail(&timeout(job.shard(), step), context);
             } else if is_awaited {
                 self.waiting.insert(request, (job, step));
             } else {
-                self.ask_gate(job, context);
+                // A command that holds no page gives up its turn, so a shard that cannot answer delays no other.
+                self.running.remove(&request);
+                let holds_page = job.items.is_some();
+                self.ask_gate(job, holds_page, context);
             }
         }
+        for job in self.queued.take(|job| job.deadline() <= context.now.steady) {
+            self.queue_length -= 1;
+            job.fail(&busy(), context);
+        }
+        self.run_queued(context);
     }
 }
 

@@ -228,3 +228,22 @@ fn a_shards_further_pages_need_no_other_region() -> Checked {
     assert!(scan.found.len() == 2 && cluster.world.now() - began < 20 * MS);
     Ok(())
 }
+
+#[test]
+fn hundreds_of_scans_that_start_together_take_turns_and_none_is_refused() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    let [posts, _] = fill(&mut cluster, &mut Random::new(0))?;
+    let words = ["OBJ.SCAN", "post", "0", "COUNT", "1"];
+    let pipeline = cluster.connect(FAR.follower);
+    let mut sent = Vec::new();
+    for number in 0..400 {
+        let client = if number < 300 { pipeline } else { cluster.connect(FAR.follower) };
+        sent.push(cluster.send_words(client, &words));
+    }
+    for command in sent {
+        assert_eq!(cluster.reply(command)?.code(), None);
+    }
+    let found = Scan::new("OBJ.SCAN post ?").finish(&mut cluster, FAR.follower)?;
+    assert_eq!(found, posts);
+    Ok(())
+}

@@ -291,7 +291,7 @@ impl PartitionState {
             (Gauge::Misses, self.misses.len()),
             (Gauge::Deferred, self.misses.deferred()),
             (Gauge::Queued, self.queued()),
-            (Gauge::Scans, self.scans.len() + self.type_scans.len()),
+            (Gauge::Scans, self.scans.len() + self.type_scans.running()),
         ];
         let wait = self.miss_wait.get(self.context.now);
         let waits =

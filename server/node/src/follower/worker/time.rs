@@ -39,7 +39,7 @@ impl Worker<'_> {
             seconds,
             "a thread has not run for a long time, so its clients must reconnect to write"
         );
-        self.node.admits_from.fetch_max(self.thread_state.now.steady + BACKLOG_DRAIN_TIME, Relaxed);
+        self.node.trusts_from.fetch_max(self.thread_state.now.steady + BACKLOG_DRAIN_TIME, Relaxed);
         for (_, client) in &mut self.clients {
             client.session.distrust_input();
         }
@@ -47,6 +47,6 @@ impl Worker<'_> {
 
     /// Whether a connection was accepted before the last long freeze, or may have spent it in a listener's backlog.
     pub(super) fn may_have_waited_through_freeze(&self, accepted_at: Millis) -> bool {
-        accepted_at < self.node.admits_from.load(Relaxed)
+        accepted_at < self.node.trusts_from.load(Relaxed)
     }
 }

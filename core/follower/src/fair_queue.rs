@@ -1,7 +1,7 @@
-//! Serves connections in turns, by bytes, so that only a greedy connection waits behind its own writes.
+//! Serves connections in turns, by bytes, so that only a greedy connection waits behind its own commands.
 //!
 //! This is start-time fair queueing. Each connection has a line of its own, and a *turn*, which grows by the size of each
-//! write that it has been served. The lowest turn goes first. A connection that had nothing waiting starts at the present turn.
+//! command that it has been served. The lowest turn goes first. A connection that had nothing waiting starts at the present turn.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -32,18 +32,37 @@ If the ordering copy has passed that position, it has the longer prefix. The rep
 | To look for the delete in the feeds | A recovery empties them. |
 | To refuse, and ask the operator | Nobody can judge thousands of links, and conditional writes are refused meanwhile. |
 
-A shard that serves between the two recoveries can take an add which the other then loses. So the link is deleted only if its list had not been written since the copy ended, by the version at the scan.
-That leaves the link, as before, in a list that a client or an interrupted repair has written. The link's own version would end that, but no scan has it. It also stays if a copy was damaged, or the two differ in a bulk load.
+A shard that serves between the two recoveries can take an add which the other then loses. So a side gives way only if it has not been written since its copy ended. That first went by the list's version at the scan, which left the link in any list that a client or an interrupted repair had written. The repair now asks for the link's own version.
+The same rule decides between two values, where the later `TIME` used to win. The link still stays if a copy was damaged, or the two differ in a bulk load: a salvaged copy's missing rows and cursors prove nothing, and we have not tried to trust its readable parts.
 By reading, two copies that are both from between an earlier recovery and its repair can be misjudged, since the config counts them as repaired.
 
-**Tests.** `a_repair_keeps_a_link_deleted_although_both_of_its_shards_have_been_recovered` was the expected failure, and now has deletes and adds that either shard orders, in one recovery and in two. `a_repair_deletes_no_link_whose_add_came_between_two_recoveries` has the list's condition. `so_it_does_if_the_links_list_has_been_written_since` is expected to fail.
+**Tests.** `a_repair_keeps_a_link_deleted_although_both_of_its_shards_have_been_recovered` was the expected failure, and now has deletes and adds that either shard orders, in one recovery and in two. `a_repair_deletes_no_link_whose_add_came_between_two_recoveries` has the version's condition. `so_it_does_if_the_links_list_has_been_written_since` and `a_repair_keeps_what_the_later_of_two_recovered_copies_has_written` failed without the link's own version. `so_it_does_if_the_copy_that_has_the_delete_is_damaged_elsewhere` is expected to fail.
 
-**Cost.** A row, an option of `SHARD.HISTORY` and its outcome in format 14. A recovery reads every cursor. A repair asks two questions for each pair of recovered shards in a round, and holds 8 more bytes for each unmatched link.
+**Cost.** A row, an option of `SHARD.HISTORY` and its outcome in format 14. A recovery reads every cursor. A repair asks two questions for each pair of recovered shards, and one for each link that may give way.
 
 ## A loss that nothing has shown
 
-**It is open.** A shard that has gone back to old disks with no witness counts as having lost nothing. If it lacks a link whose other side is on a recovered shard, the repair deletes that side.
-`a_repair_keeps_the_last_side_of_a_link_that_the_other_shard_has_lost_unnoticed` shows it, and is expected to fail. It needs the recovered shard to order the link, since its cursor would otherwise have exposed the loss.
+**Who found it.** A reading of the first fix, which had caused it.
 
-No fix has been built. The intact shard's feed would show a real delete, but only for a day, and to keep every link whose delete it lacks would bring the first bug back after any recovery from an older disk.
-Its cursor would clear only a recovered copy that has lost no delivery.
+**How it showed.** A shard that had gone back to old disks with no witness counted as having lost nothing. If it lacked a link whose other side was on a recovered shard, the repair deleted that side.
+It needs the recovered shard to order the link, since its cursor would otherwise have exposed the loss.
+
+**Fix.** The shard that was not recovered prevails only by a write that the recovered one has lost. Its cursor now keeps the last delivery of the sender's previous history.
+
+- If the recovered copy has come as far, it has lost no delivery, and its link stays. That is the case when disks are restored together, and only some shards are found out.
+- Otherwise the repair reads the receiver's [feed](../../tools/data/src/check/lost_deliveries.rs) backwards, in windows that double, until it meets the mark of a delivery that the sender has kept. Deliveries come in order, so the feed has every lost one from there on. A link that none of them has changed stays.
+
+Neither rule asks a clock, and neither deletes a link, so an error in them cannot lose one.
+
+| Not chosen | Why |
+|---|---|
+| The cursor alone | It passed the first test, but a shard is usually recovered because it has lost deliveries. |
+| To read the feed from a time | Versions can run ahead of the clock, so the window could miss a real delete, and bring the first bug back. |
+| To keep every link whose delete no feed shows | That brings the first bug back after any recovery from a disk that is older than the feed. |
+| To make every delivery name the one before, and so expose the loss | The sender would store a row for each destination, and write it for nearly every inverse write. |
+
+**What stays.** If the feed does not reach back so far, the two shards hold the same links as after a lost delete, and the repair deletes the link. So it does after damage, and in format 13. It now prints all of the link's data.
+
+**Tests.** `a_repair_keeps_the_last_side_of_a_link_that_the_other_shard_has_lost_unnoticed` and `so_it_does_if_the_recovered_shard_has_lost_later_writes_to_that_shard` failed without the fix. `so_it_does_if_no_feed_shows_what_those_were` is expected to fail.
+
+**Cost.** A position in a cursor's row after its source's recovery, and two options of `SHARD.HISTORY`, in format 14. A repair reads the feed since the loss once for each pair of shards that differ, and holds about 30 bytes for each link between them that it has changed. That was not timed on a large feed.

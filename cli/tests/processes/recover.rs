@@ -347,35 +347,132 @@ fn a_repair_keeps_a_link_deleted_although_both_of_its_shards_have_been_recovered
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn so_it_does_if_the_links_list_has_been_written_since() {
     let like = |db: &mut Client, id| _ = db.write_with_retries(&format!("LINK.ADD {id} liked_by 7"));
-    let counts = repair_after_both_are_recovered(true, like);
-    assert_eq!(counts[..6], [[0, 0]; 6], "the defect: the repair has brought links back");
+    assert_eq!(repair_after_both_are_recovered(true, like), [[[0, 0]; 6], [[1, 1]; 6]].concat());
 }
 
-/// Every node is killed with the shard that goes back, so none has seen the add there.
 #[test]
 #[ignore = "a known issue"]
-fn a_repair_keeps_the_last_side_of_a_link_that_the_other_shard_has_lost_unnoticed() {
+fn so_it_does_if_the_copy_that_has_the_delete_is_damaged_elsewhere() {
+    let env = TestEnv::new();
+    let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[("LIANA_RAFT_LOG_SIZE", "1KiB")]);
+    let mut db = dev.client("a");
+    let other_leader = db.call::<(u64, String, String)>(&format!("LOCATE {}", kept[0])).2;
+    db.call::<()>("LINK.DEFINE likes INVERSE liked_by");
+    let data = |id: u64| incompressible((0..64).map(|n| id * 64 + n));
+    db.write_all((0..4000).map(|id| format!("OBJ.PUT {id} item {}", data(id))));
+    let link = format!("{} likes {}", kept[0], partner(kept[0], &lost, true));
+    db.write(&format!("LINK.ADD {link}"));
+    replace_disks(&dev, &[&leader], take_disk_snapshot);
+    db.write_with_retries(&format!("LINK.DEL {link}"));
+    lose_writes_since_snapshot(&env, &dev, &leader);
+    // This start turns the write-ahead log into tables.
+    replace_disks(&dev, &[&other_leader], |_| {});
+    db.write_with_retries(&format!("OBJ.DEL {}", kept[1]));
+    replace_disks(&dev, &[&other_leader], damage_a_table);
+    succeeds(from_runbook(&env, "liana recover --all --accept-loss", &[]));
+    eventually("the damage is found", || {
+        fails(from_runbook(&env, "liana check", &[]));
+        !assessment(&env)["lost"].as_array().unwrap().is_empty()
+    });
+    succeeds(from_runbook(&env, "liana recover --all --accept-loss", &[]));
+    await_status(&env, "The cluster is healthy");
+    succeeds(from_runbook(&env, "liana check --repair", &[]));
+    let (_, _, links): List = db.call(&format!("LINK.GET {link} FRESH"));
+    assert!(links.is_empty(), "the defect: the repair has brought the link back");
+}
+
+/// The second link is written again with an earlier time, which the repair would otherwise take for the older value.
+#[test]
+fn a_repair_keeps_what_the_later_of_two_recovered_copies_has_written() {
     let env = TestEnv::new();
     let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[]);
     dev.client("a").call::<()>("LINK.DEFINE likes INVERSE liked_by");
-    let link = format!("{} likes {}", kept[0], partner(kept[0], &lost, true));
+    let links = [0, 1].map(|n| format!("{} likes {}", lost[n], partner(lost[n], &kept, n == 0)));
+    let add = |time| {
+        links
+            .iter()
+            .for_each(|link| _ = dev.client("a").write_with_retries(&format!("LINK.ADD {link} TIME {time}")))
+    };
+    add(2000);
+    replace_disks(&dev, &[&leader], take_disk_snapshot);
+    add(1000);
+    lose_writes_since_snapshot(&env, &dev, &leader);
+    succeeds(from_runbook(&env, "liana recover --restored --all --accept-loss", &[]));
+    await_status(&env, "The cluster is healthy");
+    succeeds(from_runbook(&env, "liana check --repair", &[]));
+    for link in &links {
+        assert_eq!(dev.client("a").call::<List>(&format!("LINK.GET {link} FRESH")).2[0].1, 1000, "{link}");
+    }
+}
+
+/// The second shard loses an add that the first has ordered. Every node is killed with it, so none has seen the add there. `recover`
+/// gets the first shard's leader, and a closure that adds or deletes a numbered link. Returns the counts of that link and of an earlier one
+/// after the repair, and its output.
+fn repair_after_an_unnoticed_loss(
+    environment: &[(&str, &str)],
+    recover: impl Fn(&TestEnv, &DevCluster, &str, &dyn Fn(&str, usize)),
+) -> ([usize; 2], String) {
+    let env = TestEnv::new();
+    let (dev, [kept, lost], leader) = start_two_lone_shards(&env, environment);
+    let other_leader = dev.client("a").call::<(u64, String, String)>(&format!("LOCATE {}", kept[0])).2;
+    dev.client("a").call::<()>("LINK.DEFINE likes INVERSE liked_by");
+    let link = |n: usize| format!("{} likes {}", kept[n], partner(kept[n], &lost, true));
+    let write = |verb: &str, n| {
+        let data = if verb == "ADD" { format!(" DATA {}", "long".repeat(20)) } else { String::new() };
+        dev.client("a").write_with_retries(&format!("LINK.{verb} {}{data}", link(n)));
+    };
+    write("ADD", 1);
     dev.fault(&format!("pause {leader}"));
     take_disk_snapshot(&dev.data_folder(&leader));
     dev.fault(&format!("resume {leader}"));
-    dev.client("a").write_with_retries(&format!("LINK.ADD {link}"));
+    write("ADD", 0);
     std::thread::sleep(std::time::Duration::from_secs(2));
     dev.fault("kill a");
     restore_disk_snapshot(&dev.data_folder(&leader));
     dev.fault("start a");
     await_status(&env, "The cluster is healthy");
-    env.run(&format!("recover --restored --shard 0 --accept-loss --connect {}", env.address()));
-    await_status(&env, "The cluster is healthy");
-    succeeds(from_runbook(&env, "liana check --repair", &[]));
-    let (_, count, _): List = dev.client("a").call(&format!("LINK.GET {link} FRESH"));
-    assert_eq!(count, 1, "the defect: the repair has deleted the link's last side");
+    recover(&env, &dev, &other_leader, &write);
+    let output = succeeds(from_runbook(&env, "liana check --repair", &[]));
+    ([0, 1].map(|n| dev.client("a").call::<List>(&format!("LINK.GET {} FRESH", link(n))).2.len()), output)
+}
+
+#[test]
+fn a_repair_keeps_the_last_side_of_a_link_that_the_other_shard_has_lost_unnoticed() {
+    for has_delivered_since in [false, true] {
+        let (counts, _) = repair_after_an_unnoticed_loss(&[], |env, _, _, write| {
+            env.run(&format!("recover --restored --shard 0 --accept-loss --connect {}", env.address()));
+            await_status(env, "The cluster is healthy");
+            if has_delivered_since {
+                write("ADD", 2);
+            }
+        });
+        assert_eq!(counts, [1, 1], "{has_delivered_since}");
+    }
+}
+
+/// The first shard loses the delete of one link, while the second lacks another.
+fn lose_a_delete(env: &TestEnv, dev: &DevCluster, leader: &str, write: &dyn Fn(&str, usize)) {
+    replace_disks(dev, &[leader], take_disk_snapshot);
+    write("DEL", 1);
+    lose_writes_since_snapshot(env, dev, leader);
+    succeeds(from_runbook(env, "liana recover --all --accept-loss", &[]));
+    await_status(env, "The cluster is healthy");
+    write("ADD", 2);
+}
+
+#[test]
+fn so_it_does_if_the_recovered_shard_has_lost_later_writes_to_that_shard() {
+    assert_eq!(repair_after_an_unnoticed_loss(&[], lose_a_delete).0, [1, 0]);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn so_it_does_if_no_feed_shows_what_those_were() {
+    let (counts, output) = repair_after_an_unnoticed_loss(&[("LIANA_FEED_AGE", "0")], lose_a_delete);
+    assert!(counts[1] == 0 && output.contains(&"long".repeat(20)), "{output}");
+    assert_eq!(counts[0], 1, "the defect: the repair has deleted the link's last side");
 }
 
 /// The first recovery makes one copy the outdated one, but that shard alone then keeps a later add.

@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use liana_engine::Result;
+use liana_model::ShardId;
 use liana_model::cluster::{LOST_CONFIG, Topology};
 use liana_model::command::{AdminCommand, InverseWrite, Outcome};
 use liana_model::format::Format;
-use liana_model::history::HistoryId;
+use liana_model::history::{FailoverLog, HistoryId};
 use liana_model::survivor::Survivor;
 
+use super::OutboxCursor;
 use super::applier::Applier;
 use super::entry::CommandResult;
 
@@ -51,6 +53,22 @@ impl Applier<'_> {
         Ok(last.and_then(|last| next.with_amendments_of(&last)).unwrap_or(next))
     }
 
+    /// What a repair compares with the survivor of that history of the other shard, if this one has not been recovered.
+    fn describe_present_copy(&self, other: ShardId, history: HistoryId) -> Result<Survivor> {
+        let row = self.rows.get(self.prefix.outbox_cursor(other))?;
+        let cursor = row.map(|row| OutboxCursor::decode(Some(row))).transpose()?;
+        let delivery = cursor.and_then(|cursor| match cursor.source {
+            Some(source) if source.history > history => cursor.earlier_source.map(Some),
+            source => Some(source),
+        });
+        Ok(Survivor {
+            end: self.applied.position(),
+            terms: FailoverLog::default(),
+            load: self.load.status,
+            deliveries: delivery.map(|delivery| (other, delivery)).into_iter().collect(),
+        })
+    }
+
     /// The documentation of [`AdminCommand`] says what each receipt's two numbers mean.
     pub fn admin_command(&mut self, admin_command: AdminCommand) -> Result<CommandResult> {
         let version = self.applied.watermark.version;
@@ -61,10 +79,16 @@ impl Applier<'_> {
             AdminCommand::OpenCut(number) => self.report_cut(number),
             AdminCommand::ReadCut { view, page } => self.read_cut(view, page)?.into(),
             AdminCommand::History => self.receipt(self.applied.history.0, version).into(),
-            AdminCommand::ReadSurvivor(other) => {
+            AdminCommand::ReadSurvivor(other, None) => {
                 let mut survivor: Option<Box<Survivor>> = self.rows.load(self.prefix.survivor())?;
                 survivor.iter_mut().for_each(|it| it.deliveries.retain(|&from, _| from == other));
                 Outcome::Survivor(survivor).into()
+            }
+            AdminCommand::ReadSurvivor(other, Some(history)) => {
+                Outcome::Survivor(Some(self.describe_present_copy(other, history)?.into())).into()
+            }
+            AdminCommand::ReadLinkVersion(list, id2) => {
+                self.receipt(self.link_version(list, id2)?.unwrap_or(0), 0).into()
             }
             AdminCommand::Settle => self.settle(),
             AdminCommand::Pause(duration) => self.pause(duration),

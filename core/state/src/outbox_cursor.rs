@@ -28,9 +28,13 @@ pub struct OutboxCursor {
     /// rest of them may be renumbered again, so the next jump keeps it. It follows `source` in the row.
     #[serde(skip)]
     pub follows_first_numbers: bool,
-    /// The last move of the source's present history that came without its link. It ends the row.
+    /// The last move of the source's present history that came without its link. It follows that in the row.
     #[serde(skip)]
     pub bare_move: Option<BareMove>,
+    /// The last delivery of the source's previous history, by which a repair tells [which copy is outdated](liana_model::survivor).
+    /// It is stored from format 14 on, behind `bare_move`.
+    #[serde(skip)]
+    pub earlier_source: Option<ShardPosition>,
 }
 
 impl OutboxCursor {
@@ -38,7 +42,8 @@ impl OutboxCursor {
     pub fn decode(row: Option<impl Deref<Target = [u8]>>) -> Result<OutboxCursor> {
         let Some(row) = row else { return Ok(OutboxCursor::default()) };
         let mut fields = Fields(&row);
-        let (cursor, source, follows_first_numbers, bare_move) = match fields.version()? {
+        let version = fields.version()?;
+        let (cursor, source, follows_first_numbers, bare_move) = match version {
             Some(_) => fields.take()?,
             None => (
                 fields.take()?,
@@ -47,11 +52,16 @@ impl OutboxCursor {
                 fields.take_if_any()?,
             ),
         };
-        Ok(OutboxCursor { source, follows_first_numbers, bare_move, ..cursor })
+        let earlier_source = if version >= Some(Format::BOUNDED) { fields.take()? } else { None };
+        Ok(OutboxCursor { source, follows_first_numbers, bare_move, earlier_source, ..cursor })
     }
 
     pub(super) fn encode(&self, format: Format) -> Vec<u8> {
         let row = match (self.source, self.bare_move) {
+            (source, bare_move) if format >= Format::BOUNDED && self.earlier_source.is_some() => {
+                let fields = (self, source, self.follows_first_numbers, bare_move);
+                postcard::to_stdvec(&versioned(Format::BOUNDED, (fields, self.earlier_source)))
+            }
             (source, bare_move) if format >= Format::EXACT => postcard::to_stdvec(&versioned(
                 Format::EXACT,
                 (self, source, self.follows_first_numbers, bare_move),
@@ -80,11 +90,13 @@ impl OutboxCursor {
             if !lineage.follows(&earlier) {
                 return Err(earlier);
             }
-            self.bare_move.take_if(|_| lineage.position.history != earlier.history);
-            if lineage.position.history != earlier.history && confirmed < self.received {
-                // The numbers follow the versions, so the new history's versions may be lower too.
-                self.source_version = 0;
-                must_jump = true;
+            if lineage.position.history != earlier.history {
+                (self.bare_move, self.earlier_source) = (None, Some(earlier));
+                if confirmed < self.received {
+                    // The numbers follow the versions, so the new history's versions may be lower too.
+                    self.source_version = 0;
+                    must_jump = true;
+                }
             }
         }
         if must_jump {

@@ -115,6 +115,8 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "SHARD.WATCH n id type id",
     "SHARD.HISTORY n",
     "SHARD.HISTORY n BESIDE n",
+    "SHARD.HISTORY n BESIDE n n",
+    "SHARD.HISTORY n LINK id type id",
     "SHARD.LOAD n n STATUS",
     "SHARD.LOAD n n BEGIN n",
     "SHARD.LOAD n n STAGE n n",

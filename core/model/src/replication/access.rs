@@ -318,7 +318,7 @@ impl AdminCommand {
             OpenReadView | DrainOutbox(_) | ReserveIds(_) | CheckArrived(_) | Pause(_) => Format::FIRST,
             RaiseFence(_) | WatchLink(..) | OpenCut(_) | ReadCut { .. } | History => Format::SAFEGUARDS,
             Settle => Format::FLEET,
-            ReadSurvivor(_) => Format::BOUNDED,
+            ReadSurvivor(..) | ReadLinkVersion(..) => Format::BOUNDED,
         }
     }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::catalog::LinkType;
+use crate::history::HistoryId;
 use crate::load::Load;
 use crate::purge::PurgeTarget;
 use crate::{Id, Key, Millis, ShardId, TypeId, Version};
@@ -188,8 +189,12 @@ pub enum AdminCommand {
     /// write of it, and then keeps a further `Settle` waiting until it has made that. It is new in format 11.
     Settle,
     /// Changes nothing, and is answered with [`Outcome::Survivor`](crate::command::Outcome::Survivor), which has only the delivery
-    /// from this shard. It is new in format 14.
-    ReadSurvivor(ShardId),
+    /// from this shard. With a history of that shard, it describes the present copy instead, and the last delivery of that history.
+    /// It is new in format 14.
+    ReadSurvivor(ShardId, Option<HistoryId>),
+    /// Changes nothing. The result is the version of the write that last set this side of a link, or 0 if it is absent. It is new in
+    /// format 14.
+    ReadLinkVersion(Key, Id),
 }
 
 impl AdminCommand {

@@ -1,11 +1,13 @@
-//! What a recovery has kept of a shard, by which a repair tells a lost delete from a lost add if both of a link's shards were recovered.
+//! What a recovery has kept of a shard, by which a repair tells a lost delete from a lost add.
 //!
 //! One shard orders a link's writes, and delivers them to the other in that order. So each surviving copy has a prefix of them, and
 //! the outbox delivers again what the other had not confirmed. The other's cursor has the position of the last delivery. If the
 //! ordering shard's copy has come as far, its prefix is the longer, and otherwise the other's is. No clock is asked.
 //!
 //! That says nothing of the writes since. A side may lose one of those in a later recovery, so the shorter prefix counts as
-//! outdated only in a list that has not been written since the copy ended.
+//! outdated only for a link that has not been written since the copy ended.
+//!
+//! A shard that has not been recovered is compared too, as it is now. It may have gone back to old disks with no witness.
 
 use std::collections::BTreeMap;
 
@@ -33,7 +35,7 @@ pub struct Survivor {
 pub struct Outdated {
     /// Whether it is that of the ordering shard.
     pub is_ordering: bool,
-    /// A list with a higher version has been written since.
+    /// A link with a higher version has been written since.
     pub end: Version,
 }
 
@@ -52,6 +54,18 @@ impl Survivor {
             }
             Relation::Obsolete | Relation::Forgotten => None,
         }
+    }
+
+    /// A version up to which this copy of the shard `own` has all that the other shard has had from it. An old disk may have gone on in
+    /// terms of its own, so no term counts that could have begun after the lost ones.
+    pub fn last_shared(&self, own: ShardId, other: &Survivor) -> Version {
+        let Some(&Some(delivery)) = other.deliveries.get(&own) else { return 0 };
+        if delivery.nonce == self.end.nonce
+            || self.terms.relation(&self.end, &delivery) == Relation::NotReached
+        {
+            return self.end.version.min(delivery.version);
+        }
+        self.terms.last_end_before(delivery.version).unwrap_or(0)
     }
 }
 
@@ -96,6 +110,14 @@ mod tests {
             );
         }
         assert_eq!(is_outdated(None), None);
+        for (nonce, version, shared) in [(1, 150, 100), (7, 250, 100), (2, 350, 300)] {
+            let deliveries = [(0, Some(position(5, nonce, version)))].into();
+            assert_eq!(
+                ordering.last_shared(0, &Survivor { deliveries, ..ordering.clone() }),
+                shared,
+                "{nonce}"
+            );
+        }
         let loaded = Survivor { load: LoadStatus { number: 1, ..ordering.load }, ..ordering.clone() };
         assert_eq!([&ordering, &loaded].map(|other| ordering.compare(0, other).is_some()), [true, false]);
     }

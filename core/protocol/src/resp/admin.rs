@@ -4,6 +4,7 @@ use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, Fence, Operation};
 use liana_model::feed::FeedId;
 use liana_model::format::{Format, Formats};
+use liana_model::history::HistoryId;
 use liana_model::load::{Load, LoadCommand, chunk};
 use liana_model::scan::{Cursor, Scan};
 use liana_model::{Key, NodeId, ShardId};
@@ -59,7 +60,13 @@ pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Op
         b"SHARD.HISTORY" => match arguments.next() {
             None => AdminCommand::History,
             Some(word) if Keyword::new(word).as_bytes() == b"BESIDE" => {
-                AdminCommand::ReadSurvivor(shard(arguments)?)
+                let other = shard(arguments)?;
+                let history = (!arguments.words.is_empty()).then(|| arguments.number("the history"));
+                AdminCommand::ReadSurvivor(other, history.transpose()?.map(HistoryId))
+            }
+            Some(word) if Keyword::new(word).as_bytes() == b"LINK" => {
+                let list = Key::list(arguments.number("id1")?, arguments.link_type()?.id);
+                AdminCommand::ReadLinkVersion(list, arguments.number("id2")?)
             }
             Some(word) => return Err(unexpected(word)),
         },

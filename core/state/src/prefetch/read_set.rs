@@ -213,9 +213,13 @@ impl ReadSet<'_> {
             Target::Shard(_, AdminCommand::ReadCut { page, .. }) => {
                 self.lookups.push(Lookup::Row(self.prefix.late_writes(page)))
             }
-            Target::Shard(_, AdminCommand::ReadSurvivor(_)) => {
+            Target::Shard(_, AdminCommand::ReadSurvivor(_, None)) => {
                 self.lookups.push(Lookup::Row(self.prefix.survivor()))
             }
+            Target::Shard(_, AdminCommand::ReadSurvivor(other, Some(_))) => {
+                self.lookups.push(Lookup::Row(self.prefix.outbox_cursor(other)))
+            }
+            Target::Shard(_, AdminCommand::ReadLinkVersion(list, id2)) => self.add_link(list, id2),
             Target::Shard(..) | Target::Load(_) | Target::ClusterConfig | Target::Placement(_) => {}
         }
     }

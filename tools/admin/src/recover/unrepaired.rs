@@ -94,15 +94,19 @@ impl Recoveries {
         is_covered && !self.awaits_repair(shard) && self.awaits_repair(self.config.shard_of(other))
     }
 
-    /// Whether both shards have been recovered, none again since `earlier`, and they can describe the copies that survived.
-    pub fn may_have_survivors(&self, earlier: &Recoveries, shards: [ShardId; 2]) -> bool {
-        self.config.format() >= Format::BOUNDED
-            && shards.iter().all(|shard| {
-                self.awaits_repair(*shard) && self.histories.get(shard) == earlier.histories.get(shard)
-            })
+    /// The shard that holds the id.
+    pub fn shard_of(&self, id: Id) -> ShardId {
+        self.config.shard_of(id)
     }
 
-    fn awaits_repair(&self, shard: ShardId) -> bool {
+    /// Whether the shards can describe their copies, and neither has been recovered again since `earlier`.
+    pub fn can_compare(&self, earlier: &Recoveries, shards: [ShardId; 2]) -> bool {
+        self.config.format() >= Format::BOUNDED
+            && shards.iter().all(|shard| self.histories.get(shard) == earlier.histories.get(shard))
+    }
+
+    /// Whether the shard has been recovered since the last repair began.
+    pub fn awaits_repair(&self, shard: ShardId) -> bool {
         self.config.awaits_repair(shard, self.histories.get(&shard).copied().unwrap_or_default())
     }
 }

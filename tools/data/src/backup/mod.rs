@@ -50,7 +50,7 @@ mod scrub;
 mod segment;
 mod source;
 mod spill;
-mod tail;
+pub(crate) mod tail;
 mod time;
 pub mod undo;
 mod unsaved_links;

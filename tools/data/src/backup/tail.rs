@@ -53,7 +53,7 @@ pub struct Gap(pub String);
 #[derive(Clone, Copy)]
 pub struct Settled {
     pub time: Time,
-    version: Version,
+    pub version: Version,
 }
 
 pub struct Tail {
@@ -108,7 +108,7 @@ pub async fn settle(cluster: &Cluster, shard: Shard) -> Result<Settled> {
 }
 
 /// Returns a page that has rows, or else is from a replica that has reached `version`.
-async fn page(cluster: &Cluster, shard: Shard, after: FeedId, version: Version) -> Result<RowPage> {
+pub async fn page(cluster: &Cluster, shard: Shard, after: FeedId, version: Version) -> Result<RowPage> {
     let ask = async {
         loop {
             let reply: Vec<u8> =

@@ -11,17 +11,17 @@
 //! The second drain completes it before reading 3. Such a write therefore changes the versions of both lists between
 //! readings 1 and 3. If either version is unchanged, there was no such write, and the inverse is really wrong.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use futures_util::future::{try_join, try_join_all};
 use liana_admin::recover::Recoveries;
-use liana_client::{Count, Error, Link, Session, Version, item};
+use liana_client::{Count, Error, Link, Session, item};
 use redis::{Value, cmd};
 
 use super::findings::Findings;
-use super::lost_deletes::{self, OneSided};
 use super::matcher::LinkPair;
+use super::survivors::{Difference, Survivors};
 use crate::cluster::{Cluster, ConditionArgs};
 
 const BATCH_SIZE: usize = 4000;
@@ -44,19 +44,18 @@ enum Verdict {
 #[derive(Clone, Copy)]
 pub struct Repairs<'r> {
     pub conditions: ConditionArgs,
-    pub before_scan: &'r Recoveries,
+    pub survivors: &'r Survivors,
 }
 
 /// Decides about every suspect, and reports it, or repairs it if `repairs` is set.
 pub async fn confirm_suspects(
     cluster: &Cluster,
-    mut suspects: impl Iterator<Item = (LinkPair, Version)>,
+    mut suspects: impl Iterator<Item = LinkPair>,
     repairs: Option<Repairs<'_>>,
     findings: &Findings<'_>,
 ) -> Result<()> {
     loop {
-        let scanned: HashMap<_, _> = suspects.by_ref().take(BATCH_SIZE).collect();
-        let mut undecided = Vec::from_iter(scanned.keys().map(|pair| (pair.clone(), Vec::new())));
+        let mut undecided = Vec::from_iter(suspects.by_ref().take(BATCH_SIZE).map(|pair| (pair, Vec::new())));
         if undecided.is_empty() {
             return Ok(());
         }
@@ -74,7 +73,7 @@ pub async fn confirm_suspects(
                 }
             }
             match repairs {
-                Some(repairs) => repair_all(cluster, inconsistent, &scanned, repairs, findings).await?,
+                Some(repairs) => repair_all(cluster, inconsistent, repairs, findings).await?,
                 None => inconsistent.iter().for_each(|(pair, readings)| {
                     findings.report_difference(format!("inverse differs: {}", describe(pair, &readings[0])))
                 }),
@@ -86,7 +85,7 @@ pub async fn confirm_suspects(
         }
         // A repair's watches are on the link itself, so it needs no list to stand still.
         if let Some(repairs) = repairs.filter(|repairs| repairs.conditions.are_needed()) {
-            repair_all(cluster, std::mem::take(&mut undecided), &scanned, repairs, findings).await?;
+            repair_all(cluster, std::mem::take(&mut undecided), repairs, findings).await?;
         }
         for (pair, readings) in undecided {
             findings.report_not_compared(format!(
@@ -103,8 +102,7 @@ pub async fn confirm_suspects(
 async fn repair_all(
     cluster: &Cluster,
     mut links: Vec<(LinkPair, Vec<Reading>)>,
-    scanned: &HashMap<LinkPair, Version>,
-    Repairs { conditions, before_scan }: Repairs<'_>,
+    Repairs { conditions, survivors }: Repairs<'_>,
     findings: &Findings<'_>,
 ) -> Result<()> {
     for _ in 0..MAX_REPAIRS {
@@ -115,19 +113,15 @@ async fn repair_all(
         drain_outboxes(cluster, &links).await?;
         try_join_all(links.chunks_mut(PAIRS_PER_READ).map(|chunk| read_both_sides(cluster, chunk))).await?;
         let recoveries = &Recoveries::fetch(&cluster.client).await?;
-        let one_sided = links.iter().filter_map(|(pair, readings)| {
-            let has_link = readings.last()?.each_ref().map(|(_, link)| link.is_some());
-            (has_link[0] != has_link[1]).then(|| OneSided {
-                pair,
-                side: has_link[1].into(),
-                version: scanned[pair],
-            })
+        let differences = links.iter().filter_map(|(pair, readings)| {
+            let [first, second] = values(readings.last()?);
+            (first != second).then_some(Difference { pair, has_link: [first.is_some(), second.is_some()] })
         });
-        let lost_deletes =
-            lost_deletes::find(cluster, one_sided.collect(), [before_scan, recoveries]).await?;
+        let later_sides = survivors.later_sides(cluster, differences, recoveries).await?;
         let repairs = links.iter().zip(watches).map(|((pair, readings), watches)| {
             let reading = &readings[readings.len() - 1];
-            let kept = side_to_keep(pair, reading, recoveries, lost_deletes.contains(pair));
+            let kept =
+                later_sides.get(pair).copied().unwrap_or_else(|| side_to_keep(pair, reading, recoveries));
             repair(cluster, pair, reading, kept, watches, findings)
         });
         let mut are_settled = try_join_all(repairs).await?.into_iter();
@@ -154,21 +148,12 @@ async fn watch(cluster: &Cluster, pair: &LinkPair, conditions: ConditionArgs) ->
     ))
 }
 
-/// If only one side has been recovered, the other is right. Otherwise, unless a delete is known to be lost, keeping the link is the choice
-/// that destroys nothing. If both sides exist, the side with the later time is kept.
-fn side_to_keep(
-    LinkPair(lists): &LinkPair,
-    reading: &Reading,
-    recoveries: &Recoveries,
-    has_lost_delete: bool,
-) -> usize {
+/// For a link of which the copies show nothing. If only one side has been recovered, the other is right. Otherwise, keeping the link is
+/// the choice that destroys nothing. If both sides exist, the side with the later time is kept.
+fn side_to_keep(LinkPair(lists): &LinkPair, reading: &Reading, recoveries: &Recoveries) -> usize {
     let prevails = |&side: &usize| recoveries.prevails((lists[side].0, &lists[side].1), lists[1 - side].0);
     let [first, second] = values(reading).map(|value| value.map(|(time, _)| time));
-    (0..2).find(prevails).unwrap_or(usize::from(if has_lost_delete {
-        second.is_none()
-    } else {
-        second >= first
-    }))
+    (0..2).find(prevails).unwrap_or(usize::from(second >= first))
 }
 
 /// Adds or deletes the link, which writes both sides. Returns false if a watch has ended, so that it needs another look.
@@ -206,7 +191,8 @@ async fn repair(
         }
     };
     match written {
-        Ok(()) => findings.report_repair(format!("{what}: {}", describe(pair, reading))),
+        // This line is the last copy of the side that has given way.
+        Ok(()) => findings.report_repair(format!("{what}: {}", describe_upto(pair, reading, usize::MAX))),
         Err(Error::Conflict(_)) => return Ok(false),
         Err(error) => return Err(error.into()),
     }
@@ -271,10 +257,18 @@ async fn drain_outboxes(cluster: &Cluster, undecided: &[(LinkPair, Vec<Reading>)
     try_join_all(directions.into_iter().map(|(from, to)| cluster.drain_outbox(from, to))).await.map(drop)
 }
 
-fn describe(LinkPair([(low, kind), (high, inverse)]): &LinkPair, reading: &Reading) -> String {
+fn describe(pair: &LinkPair, reading: &Reading) -> String {
+    describe_upto(pair, reading, 40)
+}
+
+fn describe_upto(
+    LinkPair([(low, kind), (high, inverse)]): &LinkPair,
+    reading: &Reading,
+    bytes: usize,
+) -> String {
     let [first, second] = reading.each_ref().map(|(_, link)| match link {
         Some(Link { time, data, .. }) => {
-            format!("has time {time} and data '{}'", data[..data.len().min(40)].escape_ascii())
+            format!("has time {time} and data '{}'", data[..data.len().min(bytes)].escape_ascii())
         }
         None => "is missing".into(),
     });

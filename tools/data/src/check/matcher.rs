@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
 
-use liana_client::{Id, Version};
+use liana_client::Id;
 use liana_model::cluster::Topology;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,8 +22,8 @@ const CAPACITY: usize = 7_000_000;
 pub struct LinkPair(pub [(Id, Rc<str>); 2]);
 
 pub struct InverseMatcher {
-    /// The pairs of which one side has been seen, each with a hash of that side's time and data, and its list's version.
-    unmatched: HashMap<LinkPair, (u64, Version)>,
+    /// The pairs of which one side has been seen, each with a hash of that side's time and data.
+    unmatched: HashMap<LinkPair, u64>,
     /// The first and the last hash that this pass handles.
     hashes: (u32, u32),
     capacity: usize,
@@ -46,10 +46,8 @@ impl InverseMatcher {
             }
             let value = xxh3_64_with_seed(&link.data, link.time);
             match self.unmatched.entry(pair) {
-                Entry::Occupied(first) if first.get().0 == value => _ = first.remove(),
-                // With two sides, it would be unknown whose version it is.
-                Entry::Occupied(mut first) => first.get_mut().1 = Version::MAX,
-                Entry::Vacant(entry) => _ = entry.insert((value, list.version)),
+                Entry::Occupied(first) if *first.get() == value => _ = first.remove(),
+                entry => _ = entry.or_insert(value),
             }
         }
         while self.unmatched.len() > self.capacity && self.hashes.0 < self.hashes.1 {
@@ -67,9 +65,9 @@ impl InverseMatcher {
         })
     }
 
-    /// The pairs whose sides did not match, each with a version that the list which has the link had not passed.
-    pub fn suspects(self) -> impl Iterator<Item = (LinkPair, Version)> {
-        self.unmatched.into_iter().map(|(pair, (_, version))| (pair, version))
+    /// The pairs whose sides did not match.
+    pub fn suspects(self) -> impl Iterator<Item = LinkPair> {
+        self.unmatched.into_keys()
     }
 }
 
@@ -119,7 +117,7 @@ mod tests {
             lists.iter().for_each(|list| matcher.add(list));
             next = matcher.next_pass();
             passes += 1;
-            found.extend(matcher.suspects().map(|(LinkPair([low, high]), _)| (low.0, high.0)));
+            found.extend(matcher.suspects().map(|LinkPair([low, high])| (low.0, high.0)));
         }
         found.sort_unstable();
         assert_eq!(found, [(3, 30), (7, 20)]);

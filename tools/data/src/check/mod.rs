@@ -10,23 +10,24 @@
 mod counts;
 mod findings;
 mod inverses;
-mod lost_deletes;
+mod lost_deliveries;
 mod matcher;
 mod replicas;
+mod survivors;
 
 use std::cell::RefCell;
 
 use anyhow::Result;
 use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
-use liana_admin::recover::{LinkRepair, Recoveries};
-use liana_client::Version;
+use liana_admin::recover::LinkRepair;
 
 use self::counts::CountChecker;
 use self::findings::Findings;
 use self::inverses::Repairs;
 use self::matcher::InverseMatcher;
 pub(crate) use self::matcher::LinkPair;
+use self::survivors::Survivors;
 use crate::cluster::{Cluster, ConditionArgs, Page};
 use crate::progress::Progress;
 
@@ -55,9 +56,8 @@ pub fn run(args: Args) -> Result<()> {
         let progress = Progress::new(count as u64 + 1);
         let findings = Findings::new(&progress);
         let repair = if args.repair { Some(LinkRepair::begin(&cluster.client).await?) } else { None };
-        let recoveries = if args.repair { Some(Recoveries::fetch(&cluster.client).await?) } else { None };
-        let repairs =
-            recoveries.as_ref().map(|before_scan| Repairs { conditions: args.conditions, before_scan });
+        let survivors = if args.repair { Some(Survivors::new(cluster).await?) } else { None };
+        let repairs = survivors.as_ref().map(|survivors| Repairs { conditions: args.conditions, survivors });
         let (matcher, rows) = compare(cluster, &findings, &progress).await?;
         // The links can agree although some replica is down.
         let other_findings = findings.count();
@@ -105,13 +105,7 @@ pub(crate) async fn check_suspects(
     progress: &Progress,
 ) -> Result<()> {
     let findings = Findings::new(progress);
-    inverses::confirm_suspects(
-        cluster,
-        suspects.into_iter().map(|pair| (pair, Version::MAX)),
-        None,
-        &findings,
-    )
-    .await?;
+    inverses::confirm_suspects(cluster, suspects.into_iter(), None, &findings).await?;
     findings.ensure_none()
 }
 

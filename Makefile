@@ -18,7 +18,7 @@ LEFT_OUT := $(if $(or $(CI),$(filter 0,$(shell id -u))),,$(ROOT_TESTS))
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build demo help lint check test test-cluster-clients seeds planted-defects upgrade-trial promises defects heavy-known-issues fuzz disk-trials model-check
+.PHONY: build demo help lint check test test-cluster-clients seeds planted-defects upgrade-trial promises defects heavy-known-issues fuzz disk-trials model-check advisories
 .PHONY: profile dist test-dist bench bench-fleet bench-together bench-disk bench-deep bench-stalls bench-noisy bench-taobench
 .PHONY: step-compile step-profile step-checked-simulator step-tools step-lists step-clippy step-dependencies step-rust step-doctests
 .PHONY: step-without-proofs step-seeds step-assertions step-protocols step-clients step-history step-disks step-known-issues
@@ -86,7 +86,7 @@ step-clippy:
 	RUSTDOCFLAGS="-D warnings" cargo doc $(CARGO_FLAGS) --no-deps --document-private-items
 
 step-dependencies:
-	@scripts/test/dependencies.sh
+	@scripts/test/dependencies.sh --may-skip
 
 step-rust:
 	cargo nextest run $(CARGO_FLAGS) -- $(addprefix --skip ,$(LEFT_OUT))
@@ -161,6 +161,9 @@ defects: build ## Run the reproduction of every fixed bug on real processes, as 
 
 heavy-known-issues: build ## Run the expected failures that need eight idle cores or much disk, as root
 	@scripts/test/known-issues.sh --heavy
+
+advisories: ## Check the dependencies against the database of security advisories, and fail if it cannot be fetched
+	@scripts/test/dependencies.sh
 
 fuzz: build ## Send random tokens, client commands and peer messages
 	for target in tokens plans clients peers followers; do target/release/liana-fuzz $$target || exit; done

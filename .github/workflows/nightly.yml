@@ -15,6 +15,7 @@ jobs:
       fail-fast: false
       matrix:
         task:
+          - advisories
           - seeds
           - planted-defects
           - model-check

@@ -17,8 +17,7 @@ jobs:
     runs-on: ubuntu-24.04
     steps:
       - uses: actions/checkout@v4
-      - run: cargo install --locked cargo-deny
-      - run: cargo deny --locked check advisories
+      - run: make advisories
 
   build:
     strategy:

@@ -110,6 +110,14 @@ groups:
           summary: "{{ $value }} damaged replicas on {{ $labels.instance }} have not been repaired for an hour."
           action: Run `liana status`. The repair needs a working majority of each shard, and room on this disk.
 
+      - alert: LianaCopiesKept
+        expr: liana_copies_quarantined > 0
+        for: 7d
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has kept {{ $value }} quarantined copies for a week, with all that has been purged since."
+          action: Run `liana recover`, which lists them and the folders of damaged files and unapplied writes. Discard what you no longer need.
+
       # The scrub pauses for at most a day between two passes.
       - alert: LianaScrubStopped
         expr: |

@@ -114,3 +114,31 @@ fn a_purged_person_s_bytes_leave_the_raft_log_the_feed_and_every_file() {
     assert!(SECRETS.iter().all(|secret| files_with(&env, secret).is_empty()));
     assert!(!files_with(&env, KEPT).is_empty());
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_purged_person_s_bytes_leave_what_a_recovery_has_set_aside() {
+    const SECRET: &str = "Zq7#vK2!xW9@mB4$";
+    let env = TestEnv::new();
+    let mut server = env.serve("");
+    Client::connect(&env.address()).write(&format!("OBJ.PUT 1 user {SECRET}"));
+    server.stop(Signal::KILL);
+    let current = fs::read_to_string(env.path("data/store/CURRENT")).unwrap();
+    fs::remove_file(env.path("data/store").join(current.trim())).unwrap();
+
+    let deadlines = "--feed-age 1 --raft-log-age 1 --compaction-interval 1";
+    let _server = env.spawn(&format!("serve --data data --port {} {deadlines}", env.port));
+    let recover = format!("recover --connect {} --all --accept-loss", env.address());
+    eventually("the server is recovered", || {
+        env.spawn(&recover).wait().success()
+            && env.spawn(&format!("status --connect {}", env.address())).wait().success()
+    });
+    let db = &mut Client::connect(&env.address());
+    db.write_with_retries("OBJ.PURGE 1");
+    let purged_at = std::time::Instant::now();
+    while purged_at.elapsed().as_secs() < 20 && !files_with(&env, SECRET).is_empty() {
+        db.pipeline::<Value>((0..200).map(|id| format!("OBJ.GET {id} FRESH")));
+        std::thread::sleep(std::time::Duration::from_millis(200));
+    }
+    assert_eq!(files_with(&env, SECRET), [] as [PathBuf; 0], "the defect");
+}

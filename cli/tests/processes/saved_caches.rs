@@ -111,3 +111,22 @@ fn no_cache_is_left_by_a_removed_follower_and_another_node_deletes_an_abandoned_
     assert!(follower.wait().success());
     assert_eq!(cluster.saved_files(), [] as [PathBuf; 0]);
 }
+
+#[test]
+fn an_abandoned_cache_is_deleted_although_no_node_runs_with_its_folder() {
+    let cluster = Cluster::new();
+    fs::create_dir(cluster.env.path("apart")).unwrap();
+    let serve = "serve --cluster cluster.toml --node eu-follower-1 --data eu-follower-1 --threads 1 --saved-cache apart";
+    let mut follower = cluster.env.spawn(serve);
+    eventually("the follower is ready", || follower.output().contains(" ready"));
+    follower.stop(Signal::TERM);
+    let folder = fs::read_dir(cluster.env.path("apart")).unwrap().next().unwrap().unwrap().path();
+    let files = || Vec::from_iter(fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path()));
+    let recent = folder.join("of-another-follower");
+    let saved = files();
+    assert!(!saved.is_empty());
+    fs::write(&recent, "").unwrap();
+    let long_ago = std::time::SystemTime::now() - std::time::Duration::from_secs(721);
+    saved.iter().for_each(|file| fs::File::open(file).unwrap().set_modified(long_ago).unwrap());
+    eventually("only the old files are deleted", || files() == std::slice::from_ref(&recent));
+}

@@ -43,6 +43,9 @@ pub const SLOW_PAGE_KEPT: Millis = 5000;
 /// and are merged into one.
 pub const HOT_UPDATE_INTERVAL: Millis = 20;
 
+/// A replay buffer that has room keeps a change for this long. Twice that is well within the deadline for erasing deleted data.
+pub const REPLAY_LIFETIME: Millis = 24 * 3_600_000;
+
 /// The period, in ticks, over which a list's lookups by id are counted to decide whether it needs a Bloom filter.
 pub const LOOKUP_WINDOW_TICKS: u64 = 10;
 

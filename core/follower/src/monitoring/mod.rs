@@ -9,6 +9,8 @@ mod status;
 
 use std::sync::Arc;
 
+use liana_model::Now;
+
 pub(crate) use activity::micros;
 pub use activity::{Activity, HedgeCounts, ShedCounts};
 pub(crate) use clients::{ClientIdentity, ClientList, ClientListing, ClientRecord, printable_name};
@@ -29,5 +31,10 @@ impl Diagnostics {
     /// Creates an empty slow log and an empty list.
     pub fn new(thresholds: SlowLogThresholds) -> Diagnostics {
         Diagnostics { thresholds, ..Diagnostics::default() }
+    }
+
+    /// Must be called regularly, so that the slow log of an idle follower forgets its old entries too.
+    pub fn tick(&self, now: Now) {
+        self.slow_log.expire(now.wall_us / 1_000_000);
     }
 }

@@ -14,6 +14,8 @@ use super::clients::ClientIdentity;
 use crate::mutex::lock;
 
 const MAX_ENTRIES: usize = 1024;
+/// An entry may hold data that has since been deleted, so it must leave before the deadline for erasure.
+const LIFETIME_SECONDS: u64 = 7 * 24 * 3600;
 /// An entry shows this many words of its command, and this many bytes of each, as in Redis.
 const MAX_WORDS: usize = 32;
 const MAX_WORD_BYTES: usize = 128;
@@ -84,6 +86,15 @@ impl SlowLog {
 
     pub fn len(&self) -> usize {
         lock(&self.0).newest_first.len()
+    }
+
+    /// Forgets the entries that are too old. So it does those of a clock that was far ahead, which would hold up the others.
+    pub fn expire(&self, unix_seconds: u64) {
+        let entries = &mut lock(&self.0).newest_first;
+        while entries.back().is_some_and(|(_, it)| it.unix_seconds.abs_diff(unix_seconds) > LIFETIME_SECONDS)
+        {
+            entries.pop_back();
+        }
     }
 
     /// Forgets every entry. Ids are not used again.
@@ -172,6 +183,20 @@ mod tests {
             let words = shown(&format!("READ{}", " OBJ 7".repeat(items)));
             assert_eq!(words[31..], [format!("... ({} more arguments)", 2 * items - 30)]);
         }
+    }
+
+    #[test]
+    fn an_entry_leaves_after_its_lifetime_although_no_other_replaces_it() {
+        let log = SlowLog::default();
+        for unix_seconds in [9 * LIFETIME_SECONDS, 1000, 2000] {
+            let (text, trace, client) = Default::default();
+            log.add(SlowCommand { text, unix_seconds, trace, has_failed: false, client });
+        }
+        let left_at = |unix_seconds| {
+            log.expire(unix_seconds);
+            log.len()
+        };
+        assert_eq!([1000, 1001, 2001].map(|seconds| left_at(seconds + LIFETIME_SECONDS)), [2, 1, 0]);
     }
 
     #[test]

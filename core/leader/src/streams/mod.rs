@@ -245,9 +245,9 @@ impl Streams {
     }
 
     /// Returns the items that were hot in the last tick, and that some follower subscribes to.
-    pub fn tick(&mut self, is_heartbeat_tick: bool, context: &mut SendContext) -> Vec<Key> {
+    pub fn tick(&mut self, is_heartbeat_tick: bool, context: &mut SendContext, now: Now) -> Vec<Key> {
         self.replay_pacer.tick(context.connections);
-        self.streams.values_mut().flat_map(|stream| stream.tick(is_heartbeat_tick, context)).collect()
+        self.streams.values_mut().flat_map(|stream| stream.tick(is_heartbeat_tick, context, now)).collect()
     }
 
     /// Sends the deferred updates whose interval is over.

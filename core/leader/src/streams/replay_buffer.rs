@@ -12,9 +12,11 @@ use liana_model::history::ShardPosition;
 use liana_model::list::{Capacity, FIRST_PAGE, List};
 use liana_model::seal::SealedPosition;
 use liana_model::subscriptions::Subscriptions;
-use liana_model::{Key, Map, NodeId, Now, ShardId, Version, Watermark};
+use liana_model::{Key, Map, Millis, NodeId, Now, ShardId, Version, Watermark};
 use liana_protocol::peer::{Connections, Health, Message, StreamEvent};
 use liana_store::Replica;
+
+use crate::timeouts::REPLAY_LIFETIME;
 
 /// A list's state is never trimmed to fewer links than this before it is sent.
 const MIN_LINKS_SENT: u64 = 2 * FIRST_PAGE;
@@ -30,6 +32,8 @@ pub struct ReplayBuffer {
     changes: VecDeque<Change>,
     start: Version,
     bytes: usize,
+    /// The buffer had reached this version at this time, so the changes up to it are at least that old.
+    aging: Option<(Version, Millis)>,
     /// A run is merged only if it has more changes than this.
     hot_threshold: u64,
 }
@@ -53,6 +57,7 @@ impl ReplayBuffer {
             changes: VecDeque::new(),
             start: replica.watermark().version,
             bytes: 0,
+            aging: None,
             hot_threshold,
         }
     }
@@ -82,10 +87,24 @@ impl ReplayBuffer {
     /// Drops the oldest changes until the rest fit in `max_bytes`. Every subscriber must be up to date.
     pub fn trim(&mut self, max_bytes: usize) {
         while self.bytes > max_bytes {
-            let oldest = self.changes.pop_front().expect("the byte count is that of the buffered changes");
-            self.bytes -= oldest.size();
-            self.start = oldest.version;
+            self.drop_oldest();
         }
+    }
+
+    /// Drops each change after one to two times [`REPLAY_LIFETIME`]. Every subscriber must be up to date.
+    pub fn expire(&mut self, now: Now) {
+        if let Some((version, _)) = self.aging.take_if(|(_, since)| now.since(*since) >= REPLAY_LIFETIME) {
+            while self.changes.front().is_some_and(|change| change.version <= version) {
+                self.drop_oldest();
+            }
+        }
+        self.aging.get_or_insert((self.watermark.version, now.steady));
+    }
+
+    fn drop_oldest(&mut self) {
+        let oldest = self.changes.pop_front().expect("the byte count is that of the buffered changes");
+        self.bytes -= oldest.size();
+        self.start = oldest.version;
     }
 
     /// Sends an event on this shard's stream.

@@ -341,9 +341,10 @@ impl Stream {
     }
 
     /// Returns the items that were hot in the last tick, and that some follower subscribes to.
-    pub fn tick(&mut self, is_heartbeat_tick: bool, context: &mut SendContext) -> Vec<Key> {
+    pub fn tick(&mut self, is_heartbeat_tick: bool, context: &mut SendContext, now: Now) -> Vec<Key> {
         if is_heartbeat_tick {
             self.update_all_and_trim(context);
+            self.buffer.expire(now);
         }
         self.is_hot_with_writes = self.change_counts.values().any(|&count| count >= HOT_SHARD_CHANGES);
         let hot = self.change_counts.drain().filter(|&(_, count)| count > self.hot_threshold);

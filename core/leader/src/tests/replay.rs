@@ -35,6 +35,23 @@ fn a_follower_that_moves_to_another_replica_is_sent_only_the_changes_to_what_it_
 }
 
 #[test]
+fn an_idle_leader_keeps_a_change_for_a_day_and_no_longer_than_two() {
+    let mut cluster = Cluster::one_region();
+    let post = cluster.an_id();
+    cluster.write(put(post, "first"));
+    let position = cluster.replica(LEADER, 0).position();
+    cluster.wait(1000);
+    cluster.write(put(post, "personal"));
+    let has_change = [(); 2].map(|()| {
+        cluster.skip(crate::timeouts::REPLAY_LIFETIME);
+        cluster.take_events(FOLLOWER);
+        cluster.subscribe(FOLLOWER, LEADER, position, &[Key::object(post)]);
+        take_replay(&mut cluster).is_some()
+    });
+    assert_eq!(has_change, [true, false]);
+}
+
+#[test]
 fn a_follower_that_has_missed_more_than_the_buffer_holds_must_drop_its_cache() {
     let mut cluster = Cluster::one_region();
     let post = cluster.an_id();

@@ -2,11 +2,14 @@
 //!
 //! They lie in a tmpfs unless the operator chooses otherwise, so they cost memory, and a follower that stays down keeps deleted
 //! data in them. So a start removes them before it reads them, and every node on the machine removes those that are too old to use.
+//! Since there may be no other node, a follower also leaves a small process behind that does so.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -16,6 +19,10 @@ use super::private_folder::{delete_older, private_folder};
 use crate::memory;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
+/// Deletes the files in the folder `$1` that are over `$2` minutes old, until none is left. As a shell script it takes little
+/// memory, keeps no replaced program on the disk, and is not taken for a node.
+const SWEEPER: &str =
+    r#"while find "$1" -type f -mmin "+$2" -delete; [ -n "$(find "$1" -type f)" ]; do sleep 5; done"#;
 
 /// The place of one follower's files.
 pub struct CacheFiles {
@@ -47,6 +54,29 @@ impl CacheFiles {
             _ = tokio::task::spawn_blocking(move || delete_older(&own_folder(&parent)?, lifetime)).await;
             tokio::time::sleep(SWEEP_INTERVAL).await;
         }
+    }
+
+    /// Starts a process that outlives this one, and deletes the folder's files once they are too old, unless one is running.
+    pub fn leave_sweeper(&self) -> io::Result<()> {
+        let folder = File::open(&self.folder)?;
+        if let Err(fs::TryLockError::WouldBlock) = folder.try_lock() {
+            return Ok(());
+        }
+        Command::new("sh")
+            .args(["-c", SWEEPER, "liana-cache-sweeper"])
+            .arg(std::path::absolute(&self.folder)?)
+            // Some kinds of `find` round a file's age up.
+            .arg((SAVED_CACHE_LIFETIME / 60_000 + 1).to_string())
+            // It needs none of the node's secrets, and holds the lock as its input.
+            .env_clear()
+            .envs(std::env::var_os("PATH").map(|path| ("PATH", path)))
+            .stdin(folder)
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .current_dir("/")
+            .process_group(0)
+            .spawn()
+            .map(drop)
     }
 
     /// Opens the files, and deletes them, so that no later process finds them whatever becomes of this one.

@@ -28,6 +28,9 @@ pub fn save(node: &FollowerNode) {
         Ok(()) => tracing::info!(ms, "saved the cache"),
         Err(error) => tracing::info!(ms, "could not save the whole cache: {error}"),
     }
+    if let Err(error) = files.leave_sweeper() {
+        tracing::info!("cannot start the process that deletes the saved cache if no start takes it: {error}");
+    }
 }
 
 pub fn restore(node: &FollowerNode) {

@@ -16,7 +16,7 @@ Only the last option was built.
 | Wider ranges, for snowflakes | It cannot collide, but a snowflake may use all 63 bits, and text would still need a second rule. |
 | **Hash a name and the key, and refuse a collision** | Clients need no read, and the server no change. SHA-256 is in every language, and in PostgreSQL. |
 
-The price is that one collision stops `liana follow`, at a chance of 10% among a billion keys. It can also be provoked: one core found the pair in [the test vectors](../clients/key-ids.json)
+The price is that one collision [at first stopped](#two-limits-that-follow-from-hashing) `liana follow`, at a chance of 10% among a billion keys. It can also be provoked: one core found the pair in [the test vectors](../clients/key-ids.json)
 in about a minute and a half. So the guide advises a secret in the name where users choose their keys.
 
 A key is not normalised. Lowering a UUID's case would make two distinct values of a text column one key.
@@ -110,6 +110,8 @@ A later review asked whether either could be removed under default settings.
 Clients compute ids without a read, so whatever secret the hash has is one that every reader is given.
 The guard also goes into backups and exports. But anything that lets a purged key return while it refuses that key's twin tells the two apart, and so confirms a guess. Deleting the guard would give a stranger the links that outlive a purge.
 
-**A collision stops `liana follow`.** An id has 62 free bits, so whoever knows the hash finds a pair in about 2^31 tries. The command could skip the second key's rows instead, but the application would then compute that key's id, and read the first key's object and links as its own, while the copy claimed to be current.
-A secret that Liana chose would need to reach every client and SQL function, which is what a secret in the space's name already does. So the command still stops, and names both keys.
-`two_keys_that_were_chosen_to_collide_do_not_hold_up_other_rows` is the expected failure.
+We looked again for a way round. The contract gives a list the version of its last write, or 0 if it has had none, and forbids it to fall. So a reader tells any purged id from an unused one, with or without guards and records, by its emptied lists.
+Hiding the guard from readers would pass the expected failure, and hide nothing. Only ids that readers cannot compute would help, and those cost the round of reads that hashing was chosen to avoid. It stays open.
+
+**A collision stopped `liana follow`.** An id has 62 free bits, so whoever knows the hash finds a pair in about 2^31 tries. We first kept the stop, since an application would read the first key's object as the second's.
+But it does so just as well while the command is stopped. So the command now [leaves out the second key's rows](bugs/colliding-keys-stop-follow.md), and no longer claims that the copy is whole.

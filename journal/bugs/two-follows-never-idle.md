@@ -1,6 +1,6 @@
 # Two followers of one PostgreSQL answer each other's heartbeats
 
-**Open.** Nothing is lost.
+**It is fixed.**
 
 **Found by** an independent test of the fixes to `liana follow`.
 
@@ -8,7 +8,8 @@
 
 **Cause.** [The witness of the log](follow-trusts-recreated-slot.md) needs a heartbeat after each transaction of the stream. Each command knows only its own heartbeats, and takes the other's for such a transaction.
 
-**The fix to try.** Give heartbeats a content of their own, and count another command's only by its bytes. `--wait`'s mark must still call for a heartbeat, and so must a commit that waits for the command as its synchronous standby.
-We kept the witness meanwhile, since the loss that it prevents is worse.
+**Fix.** A heartbeat's message says that it is one, and a command takes another's for its own. It is as good a witness, and its commit waits for no standby. `--wait`'s mark has no such content, so it still calls for a heartbeat. The rules of the witness are unchanged.
 
-**Test.** `two_follows_never_idle.py` is an expected failure.
+**Tests.** `two_commands_that_follow_one_database_do_not_answer_each_others_heartbeats`, and `two_follows_never_idle.py`.
+
+**Cost.** PostgreSQL 14 must now send logical messages too, so [one of over 128 MiB](follow-stops-at-large-unmapped-value.md) calls for a new copy there as on later releases. The tests have only PostgreSQL 15.

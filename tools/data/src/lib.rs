@@ -28,5 +28,5 @@ mod parallel;
 mod progress;
 mod row;
 
-pub use cluster::{Cluster, KeyRegistry, Page, ReadView, Scan, ScannedList, Shard};
+pub use cluster::{Cluster, Collisions, KeyRegistry, Page, ReadView, Scan, ScannedList, Shard};
 pub use liana_model::command::Fence;

@@ -2,12 +2,13 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use liana_data::sql::{ColumnType, HashedKey};
 use pg_walstream::{ColumnInfo, LogicalReplicationMessage as Message, TupleData};
 use serde::{Deserialize, Serialize};
 
 use crate::continuity::Commit;
+use crate::left_out::{LacksValues, LeftOut};
 use crate::projection::{Cell, Key, Oid, PartialValue, Projection, Schema};
 
 /// A log sequence number: an offset in PostgreSQL's write-ahead log.
@@ -38,6 +39,7 @@ pub enum Change {
 /// The state that it takes to understand the stream's messages.
 pub struct Decoder<'s> {
     schema: &'s Schema,
+    left_out: LeftOut,
     /// For each table that the stream has described, its projections and where their columns are in its rows.
     tables: HashMap<Oid, Vec<(&'s Projection, Vec<usize>)>>,
     /// The position of the last change, while the stream is inside a transaction.
@@ -54,8 +56,8 @@ impl StreamPosition {
 }
 
 impl<'s> Decoder<'s> {
-    pub fn new(schema: &'s Schema) -> Self {
-        Decoder { schema, tables: HashMap::new(), transaction: None, commit: None }
+    pub fn new(schema: &'s Schema, left_out: LeftOut) -> Self {
+        Decoder { schema, left_out, tables: HashMap::new(), transaction: None, commit: None }
     }
 
     /// Handles a keepalive, which says that every transaction before `lsn` has been sent. Following these positions lets
@@ -150,7 +152,9 @@ impl<'s> Decoder<'s> {
         Ok(indexes)
     }
 
+    /// A change that is left out keeps its place, since a batch that is repeated must end where it did.
     fn row_changes(&self, table: Oid, old: Option<OldRow>, new: Option<&TupleData>) -> Result<Vec<Change>> {
+        let delete = |item: Option<Key>| item.map_or(Change::Progress, Change::Delete);
         let mut changes = Vec::new();
         for (projection, indexes) in
             self.tables.get(&table).context("PostgreSQL sent a row of an unknown table")?
@@ -159,6 +163,8 @@ impl<'s> Decoder<'s> {
             let old_row = old.map(|old| cells(old.tuple, indexes)).transpose()?;
             let old_key =
                 old_row.as_ref().map(|row| projection.key_of(row, &mut hashed)).transpose()?.flatten();
+            let old_keys = hashed.len();
+            let old_item = old_key.filter(|_| !self.left_out.has_any(&hashed));
             let (mut new_key, mut put) = (None, None);
             if let Some(new) = new {
                 let mut row = cells(new, indexes)?;
@@ -171,14 +177,22 @@ impl<'s> Decoder<'s> {
                     }
                 }
                 new_key = projection.key_of(&row, &mut hashed)?;
-                if let Some(key) = new_key {
-                    put = Some(Change::Put(key, projection.partial_value_of(&row, old_key)?));
+                if self.left_out.has_any(&hashed[old_keys..]) {
+                    // The row may have had the other key with that id.
+                    put = Some(delete(old_item.filter(|_| old_key == new_key)));
+                } else if let Some(key) = new_key {
+                    ensure!(old_item == old_key || !row.contains(&Cell::Unchanged), LacksValues);
+                    put = Some(Change::Put(key, projection.partial_value_of(&row, old_item)?));
                 }
             }
-            changes.extend(hashed.into_iter().map(Change::Claim).chain(put));
+            let claim = |key| match self.left_out.has_any(std::slice::from_ref(&key)) {
+                true => Change::Progress,
+                false => Change::Claim(key),
+            };
+            changes.extend(hashed.into_iter().map(claim).chain(put));
             // The delete comes second, since the new item may take unchanged values from the old item.
-            if old_key != new_key {
-                changes.extend(old_key.map(Change::Delete));
+            if old_key.is_some() && old_key != new_key {
+                changes.push(delete(old_item));
             }
         }
         Ok(changes)

@@ -19,6 +19,7 @@ use liana_data::sql::HashedKey;
 
 use crate::changes::{Change, Decoder, Lsn};
 use crate::follow::Migration;
+use crate::left_out::LeftOut;
 use crate::projection::{Key, KnownKeys, Projection, Value};
 use crate::source::{ChangeStream, Event, Postgres};
 use crate::target::{Freshness, Target};
@@ -110,6 +111,8 @@ impl Migration {
         if comparison.undecided > 0 {
             println!("{} changed too often to be compared", HumanCount(comparison.undecided));
         }
+        // An id leads back to its own key alone, so the comparison cannot see that another key's rows are missing.
+        self.read_checkpoint().await?.map_or(Ok(()), |progress| progress.left_out.ensure_none())?;
         ensure!(comparison.differences == 0, "Liana differs from PostgreSQL; `--copy-again` repairs that");
         Ok(())
     }
@@ -262,7 +265,7 @@ impl Comparison<'_> {
         mismatches: &mut HashMap<Key, Mismatch>,
     ) -> Result<()> {
         let (schema, end) = (self.target.schema, self.postgres.mark_log()?);
-        let (mut decoder, mut reached) = (Decoder::new(schema), start);
+        let (mut decoder, mut reached) = (Decoder::new(schema, LeftOut::default()), start);
         let mut timer = tokio::time::interval(KEEPALIVE_INTERVAL);
         while reached < end {
             let changes = tokio::select! {

@@ -14,6 +14,7 @@
 use std::collections::VecDeque;
 
 use anyhow::{Result, ensure};
+use pg_walstream::LogicalReplicationMessage as Message;
 use serde::{Deserialize, Serialize};
 
 use crate::changes::{Lsn, StreamPosition};
@@ -130,14 +131,29 @@ pub struct Heartbeat {
     /// Where it ended, if the stream has shown no transaction since.
     end: Option<Lsn>,
     reached: Lsn,
+    /// The stream is inside a heartbeat, which may be that of another command that follows the database.
+    is_inside: bool,
 }
 
 impl Heartbeat {
+    /// Tells a heartbeat from a mark, which somebody waits for the slot to pass.
+    pub const CONTENT: &str = "heartbeat";
+
+    /// Takes each message of the stream. Another command's heartbeat is as good a witness as this one's, and nobody waits for it.
+    pub fn note_message(&mut self, message: &Message) {
+        self.is_inside = match message {
+            Message::Message { prefix, content, .. } => prefix == "liana" && content == Self::CONTENT,
+            Message::Commit { .. } => self.is_inside,
+            _ => false,
+        };
+    }
+
     /// Takes each position between two transactions, and the transaction that ends there, if any.
     pub fn note(&mut self, position: Lsn, ended: Option<Commit>) {
         self.reached = self.reached.max(position);
         if let Some(commit) = ended {
-            self.end = self.awaited.take_if(|xid| *xid == commit.xid).map(|_| position);
+            let is_own = self.awaited.take_if(|xid| *xid == commit.xid).is_some();
+            self.end = (is_own || self.is_inside).then_some(position);
         }
     }
 

@@ -8,6 +8,7 @@ use liana_data::KeyRegistry;
 
 use crate::changes::StreamPosition;
 use crate::lag::REPORT_INTERVAL;
+use crate::left_out::LeftOut;
 use crate::mapping::Mapping;
 use crate::monitor::check_schema;
 use crate::projection::{Projection, Schema};
@@ -87,8 +88,9 @@ pub async fn copy(
     if is_repeat {
         delete_items_without_rows(postgres, target, &mut writer_for(Step::Clear)).await?;
     }
+    let mut left_out = LeftOut::default();
     for projection in &target.schema.projections {
-        copy_table(postgres, projection, &mut writer_for(Step::Write)).await?;
+        copy_table(postgres, projection, &mut writer_for(Step::Write), &mut left_out).await?;
     }
     postgres.end_snapshot()?;
     postgres.keep_slot(&temporary_slot, name)?;
@@ -101,16 +103,23 @@ pub async fn copy(
         last_commit: None,
         witness: None,
         server_started: None,
+        left_out,
         saved: start,
         writing: start,
     })
 }
 
-async fn copy_table(postgres: &mut Postgres, projection: &Projection, writer: &mut Writer<'_>) -> Result<()> {
+async fn copy_table(
+    postgres: &mut Postgres,
+    projection: &Projection,
+    writer: &mut Writer<'_>,
+    left_out: &mut LeftOut,
+) -> Result<()> {
     let what = format!("rows of {} to '{}'", projection.rule.table, projection.rule.kind);
     let started_at = Instant::now();
     let mut reported_at = started_at;
     let mut rows = 0;
+    let keys_per_item = projection.rule.ids.iter().filter(|column| column.space.is_named()).count();
     let mut scan = postgres.scan(projection)?;
     let (mut items, mut hashed, mut bytes, mut has_more) = (Vec::new(), Vec::new(), 0, true);
     while has_more {
@@ -120,12 +129,15 @@ async fn copy_table(postgres: &mut Postgres, projection: &Projection, writer: &m
         if has_more && !hashed.is_empty() && !KeyRegistry::is_full_round(items.len(), bytes) {
             continue;
         }
-        writer.claim(&std::mem::take(&mut hashed)).await?;
-        rows += items.len() as u64;
-        bytes = 0;
-        for (key, value) in items.drain(..) {
-            writer.send(key, Some(value)).await?;
+        left_out.add(writer.claim(&hashed).await?);
+        for (index, (key, value)) in items.drain(..).enumerate() {
+            if !left_out.has_any(&hashed[index * keys_per_item..][..keys_per_item]) {
+                writer.send(key, Some(value)).await?;
+                rows += 1;
+            }
         }
+        hashed.clear();
+        bytes = 0;
         if reported_at.elapsed() >= REPORT_INTERVAL {
             reported_at = Instant::now();
             println!("Copying {what}: {} so far", HumanCount(rows));

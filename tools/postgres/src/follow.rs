@@ -11,6 +11,7 @@ use crate::changes::Lsn;
 use crate::continuity::LOG_DIFFERS;
 use crate::copy::{Reason, begin_copy, copy};
 use crate::lag::LagMeter;
+use crate::left_out::LacksValues;
 use crate::mapping::Mapping;
 use crate::monitor::{Monitor, check_schema};
 use crate::origin::Validity;
@@ -24,7 +25,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A failure that lasts this long before anything has worked is probably a mistake, such as a wrong address.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(15);
 const GUARD_INTERVAL: Duration = Duration::from_secs(1);
-const OVERSIZED: &str = "the stream cannot pass a row or a message of over 128 MiB";
+const IMPASSABLE: &str = "the stream cannot pass";
 
 /// The two sides, and the mapping between them.
 pub struct Migration {
@@ -45,7 +46,7 @@ struct Attempts {
     /// Has taken the slot's place, until the copy ends.
     stand_in: Option<StandIn>,
     /// The stream has met a row that it cannot pass. A copy reads only the mapped columns.
-    has_met_oversized_row: bool,
+    has_met_impassable_row: bool,
 }
 
 enum Start {
@@ -78,7 +79,7 @@ impl Migration {
                 return Err(error);
             }
             attempts.may_be_awaited = is_lock_timeout(&error)
-                || [UNIQUENESS_CHANGED, OVERSIZED].iter().any(|it| error.to_string().starts_with(it));
+                || [UNIQUENESS_CHANGED, IMPASSABLE].iter().any(|it| error.to_string().starts_with(it));
             eprintln!("Trying again after this failure: {error:#}");
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
@@ -131,7 +132,7 @@ impl Migration {
             Some(Checkpoint::Following(progress)) => {
                 let slot = check_slot(sql, name, slot, &progress)?;
                 if check_schema(sql, name, schema, &progress)? == Validity::Valid
-                    && !attempts.has_met_oversized_row
+                    && !attempts.has_met_impassable_row
                 {
                     return Ok(Start::Stream(slot.confirmed, progress));
                 }
@@ -202,7 +203,7 @@ impl Migration {
                 let progress =
                     copy((&mut replication, &mut sql), &target, &mut checkpoints, &self.mapping, &reason)
                         .await?;
-                (attempts.stand_in, attempts.has_met_oversized_row) = (None, false);
+                (attempts.stand_in, attempts.has_met_impassable_row) = (None, false);
                 (progress.saved.lsn, progress)
             }
         };
@@ -223,17 +224,19 @@ impl Migration {
         };
         let replicator = Replicator::new(&target, &lag, start, &progress);
         let Err(error) = tokio::select! {
-            failure = replicator.read_stream(stream, catalog, &progress.origins) => failure,
+            failure = replicator.read_stream(stream, catalog, &progress) => failure,
             failure = replicator.write_batches(checkpoints, progress.clone()) => failure,
             failure = tokio::task::spawn_blocking(|| monitor.run()) => failure?,
         };
-        if !is_oversized(&error) {
-            return Err(error);
-        }
+        let what = if is_oversized(&error) {
+            "a row or a message of over 128 MiB".to_owned()
+        } else {
+            error.downcast::<LacksValues>()?.to_string()
+        };
         // A copy of a log that has gone back would overwrite Liana.
-        ensure!(replicator.has_shown_witness(), "{OVERSIZED}; run again with --copy-again");
-        attempts.has_met_oversized_row = true;
-        bail!(Temporary(format!("{OVERSIZED}, so the mapped columns are copied again")))
+        ensure!(replicator.has_shown_witness(), "{IMPASSABLE} {what}; run again with --copy-again");
+        attempts.has_met_impassable_row = true;
+        bail!(Temporary(format!("{IMPASSABLE} {what}, so the mapped columns are copied again")))
     }
 }
 

@@ -50,6 +50,7 @@ mod copy;
 mod follow;
 mod key_type;
 mod lag;
+mod left_out;
 mod mapping;
 mod monitor;
 mod origin;

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pg_walstream::format_lsn;
 use tokio::sync::Notify;
 use tokio::task::block_in_place;
@@ -16,7 +16,6 @@ use crate::batch::{Batch, Batcher};
 use crate::changes::{Decoder, Lsn};
 use crate::continuity::{Commits, Heartbeat};
 use crate::lag::LagMeter;
-use crate::origin::Origin;
 use crate::projection::{Key, Projection};
 use crate::retry::Temporary;
 use crate::source::{ChangeStream, Event, Postgres};
@@ -70,9 +69,9 @@ impl<'r> Replicator<'r> {
         &self,
         mut stream: ChangeStream,
         mut catalog: Postgres,
-        origins: &[Origin],
+        Progress { origins, left_out, .. }: &Progress,
     ) -> Result<Infallible> {
-        let mut decoder = Decoder::new(self.target.schema);
+        let mut decoder = Decoder::new(self.target.schema, left_out.clone());
         let mut heartbeat = Heartbeat::default();
         let mut confirm_timer = interval(CONFIRM_INTERVAL);
         confirm_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -96,6 +95,7 @@ impl<'r> Replicator<'r> {
             let (open, was_awaited) = (decoder.commit, heartbeat.awaited.is_some());
             let changes = match event {
                 Event::Message(message) => {
+                    heartbeat.note_message(&message);
                     let changes = decoder.decode(&message)?;
                     for Projection { index, table_oid, sql_table, .. } in decoder.possibly_altered(&message) {
                         let unique_by = &origins[*index].unique_by;
@@ -133,7 +133,7 @@ impl<'r> Replicator<'r> {
     fn beat_if_due(&self, heartbeat: &mut Heartbeat, postgres: &mut Postgres) -> Result<()> {
         let bytes = if self.batcher.borrow().has_changes() { 0 } else { heartbeat.bytes_held_back() };
         if bytes > IDLE_BYTES || (bytes > 0 && postgres.may_be_standby()?) {
-            heartbeat.awaited = Some(postgres.commit_message()?.1);
+            heartbeat.awaited = Some(postgres.commit_message(Heartbeat::CONTENT)?.1);
         }
         Ok(())
     }
@@ -181,7 +181,15 @@ impl<'r> Replicator<'r> {
                     checkpoints.raise_fence(&self.target.cluster).await?;
                 }
                 let writer_for = |step| Writer::new(self.target, once.clone(), checkpoints.fence(step));
-                self.write_batch(&batch, &mut writer_for(Step::Clear), &mut writer_for(Step::Write)).await?;
+                let [mut clearer, mut writer] = [Step::Clear, Step::Write].map(writer_for);
+                let collisions = writer.claim(&batch.hashed).await?;
+                if !collisions.is_empty() {
+                    // The batch has merged the changes of keys that share an id, so only the stream can tell them apart.
+                    progress.left_out.add(collisions);
+                    checkpoints.save_progress(&progress).await?;
+                    bail!(Temporary("a batch has rows that must be left out".to_owned()));
+                }
+                self.write_batch(&batch, &mut clearer, &mut writer).await?;
                 saved = batch.end;
                 self.note_saved(&batch);
             } else if !self.batcher.borrow().has_changes() {
@@ -205,7 +213,6 @@ impl<'r> Replicator<'r> {
         clearer: &mut Writer<'_>,
         writer: &mut Writer<'_>,
     ) -> Result<()> {
-        writer.claim(&batch.hashed).await?;
         if !batch.truncated.is_empty() {
             self.truncate(&batch.truncated, clearer).await?;
         }

@@ -32,6 +32,7 @@ impl Migration {
             "saved_lsn": format_lsn(progress.saved.lsn),
             "lag_bytes": lag_bytes,
             "retained_log_bytes": slot.retained_bytes,
+            "keys_left_out": progress.left_out.count(),
         });
         println!("{status}");
         ensure!(
@@ -40,7 +41,7 @@ impl Migration {
             ByteSize(slot.retained_bytes)
         );
         ensure!(self.is_copy_valid(&mut postgres, &progress)?, "the tables need a new copy: {REWRITTEN}");
-        Ok(())
+        progress.left_out.ensure_none()
     }
 
     /// Waits until Liana has saved every transaction that has committed so far.
@@ -52,6 +53,7 @@ impl Migration {
             let mark = postgres.mark_log()?;
             let progress = self.await_saved(&mut postgres, mark).await?.context(NOT_RUNNING)?;
             if self.is_copy_valid(&mut postgres, &progress)? {
+                progress.left_out.ensure_none()?;
                 break;
             }
         }
@@ -140,7 +142,7 @@ impl Migration {
         }
     }
 
-    async fn read_checkpoint(&self) -> Result<Option<Progress>> {
+    pub async fn read_checkpoint(&self) -> Result<Option<Progress>> {
         match CheckpointStore::open(&self.client, &self.mapping.name).await? {
             (_, Some(Checkpoint::Following(progress))) => Ok(Some(progress)),
             _ => Ok(None),

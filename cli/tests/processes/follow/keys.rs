@@ -6,7 +6,7 @@ use std::fs;
 use liana_client::key_id;
 use rustix::process::Signal;
 
-use super::{Migration, assert_stops_with};
+use super::Migration;
 use crate::harness::{Client, TestEnv, eventually};
 use crate::import_keys::{COLLIDING_USERS, during_purge};
 
@@ -103,30 +103,65 @@ fn keys_of_every_kind_are_copied_followed_compared_and_copied_again() {
     assert_same_ids(&migration);
 }
 
+const LACKS_ROWS: &str = "Liana lacks the rows of keys whose ids belong to other keys";
+
 #[test]
-fn a_second_key_with_the_same_id_stops_it_and_leaves_the_first_ones_object_alone() {
+fn a_second_key_with_the_same_id_is_left_out_loudly_and_leaves_the_first_ones_object_alone() {
     let env = TestEnv::new();
     let _server = env.serve("");
     let (migration, [first, second]) = (start(&env), COLLIDING_USERS);
     let message = format!("'user:{first}' and 'user:{second}' both hash to");
-    let stored = || Client::connect(&env.address()).data(format!("{} FRESH", key_id("user", first))).unwrap();
+    let (mut db, id) = (Client::connect(&env.address()), key_id("user", first));
+    let assert_left_out = |db: &mut Client| {
+        ["--wait", "--status", "--compare"]
+            .iter()
+            .for_each(|flag| migration.assert_fails_with(flag, LACKS_ROWS));
+        assert!(db.data(format!("{id} FRESH")).unwrap().contains(first));
+        assert_eq!(crate::backup::count(db, id, "tags"), 0);
+    };
     migration.sql(&format!("INSERT INTO tags VALUES ('{first}')"));
-    let follow = migration.follow("");
+    let mut follow = migration.follow("");
     // A batch keeps only the delete of these two.
     migration.sql(&format!("INSERT INTO tags VALUES ('{second}'); DELETE FROM tags WHERE id = '{second}'"));
-    assert_stops_with(follow, &message);
-    migration.assert_fails_with("", &message);
-    assert!(stored().contains(first));
+    assert_left_out(&mut db);
+    assert!(follow.output().contains(&message), "{}", follow.output());
 
-    migration.sql(&format!("INSERT INTO tagged VALUES (md5('')::uuid, '{second}')"));
-    migration.assert_fails_with("--copy-again", &message);
-    migration.sql("DELETE FROM tagged");
+    follow.stop(Signal::KILL);
+    migration.sql(&format!(
+        "INSERT INTO tags VALUES ('{second}'); INSERT INTO tagged VALUES (md5('')::uuid, '{second}')"
+    ));
+    for flags in ["", "--copy-again"] {
+        let mut follow = migration.follow(flags);
+        assert_left_out(&mut db);
+        follow.stop(Signal::KILL);
+    }
+    migration.sql(&format!("DELETE FROM tagged; DELETE FROM tags WHERE id = '{second}'"));
     let _follow = migration.follow("--copy-again");
     assert_same_ids(&migration);
 }
 
 #[test]
-#[ignore = "a known issue"]
+fn a_row_that_moves_to_a_colliding_key_and_on_takes_no_value_of_the_first_keys_row() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let (migration, [first, second]) = (start(&env), COLLIDING_USERS);
+    migration.sql("ALTER TABLE tags ADD about text; ALTER TABLE tags ALTER about SET STORAGE EXTERNAL");
+    migration.sql(&format!("INSERT INTO tags VALUES ('{first}', 0, repeat('mine', 2000))"));
+    let _follow = migration.follow("");
+    let rename = |from, to| migration.sql(&format!("UPDATE tags SET id = '{to}' WHERE id = '{from}'"));
+    let stored = |key| Client::connect(&env.address()).data(format!("{} FRESH", key_id("user", key)));
+    rename(first, second);
+    migration.assert_fails_with("--wait", LACKS_ROWS);
+    assert_eq!(stored(first), None);
+
+    migration.sql(&format!("INSERT INTO tags VALUES ('{first}', 0, repeat('other', 2000))"));
+    rename(second, "third");
+    migration.run("--wait");
+    assert!(stored("third").unwrap().contains("minemine"));
+    assert_same_ids(&migration);
+}
+
+#[test]
 fn two_keys_that_were_chosen_to_collide_do_not_hold_up_other_rows() {
     let env = TestEnv::new();
     let _server = env.serve("");
@@ -135,12 +170,8 @@ fn two_keys_that_were_chosen_to_collide_do_not_hold_up_other_rows() {
     migration.sql(&format!("INSERT INTO tags VALUES ('{first}'), ('{second}')"));
     migration.sql("INSERT INTO notes VALUES (1)");
     let mut db = Client::connect(&env.address());
-    eventually("the later row arrives", || {
-        let has_stopped = follow.output().contains("both hash to");
-        let has_arrived = db.data(key_id("note", "1")).is_some();
-        assert!(has_arrived || !has_stopped, "the defect: {}", follow.output());
-        has_arrived
-    });
+    eventually("the later row arrives", || db.data(key_id("note", "1")).is_some());
+    assert!(follow.output().contains("both hash to"), "{}", follow.output());
 }
 
 #[test]
@@ -150,12 +181,14 @@ fn a_key_that_returns_during_its_purge_keeps_its_id() {
     let (migration, [first, second]) = (start(&env), COLLIDING_USERS);
     let (mut db, id) = (Client::connect(&env.address()), key_id("user", first));
     migration.sql(&format!("INSERT INTO tags VALUES ('{first}')"));
-    let follow = migration.follow("");
+    let mut follow = migration.follow("");
     during_purge(&mut db, id, || migration.commit("UPDATE tags SET uses = 1"));
     migration.sql(&format!("INSERT INTO tags VALUES ('{second}')"));
     let message = format!("'user:{second}' both hash to");
-    assert_stops_with(follow, &message);
-    migration.assert_fails_with("--copy-again", &message);
+    migration.assert_fails_with("--wait", LACKS_ROWS);
+    assert!(follow.output().contains(&message), "{}", follow.output());
+    follow.stop(Signal::KILL);
+    assert!(migration.follow("--copy-again").output().contains(&message));
     assert!(db.data(format!("{id} FRESH")).unwrap().contains(first));
 }
 

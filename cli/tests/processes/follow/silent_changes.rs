@@ -284,6 +284,23 @@ fn a_postgresql_that_restarts_twice_without_a_loss_is_followed_on_and_then_left_
     migration.commit("UPDATE users SET karma = 2");
     migration.assert_same_data();
     assert!(!follow.output().contains("copy again"), "{}", follow.output());
+    assert_becomes_idle(&migration);
+}
+
+#[test]
+fn two_commands_that_follow_one_database_do_not_answer_each_others_heartbeats() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    let _first = migration.follow("");
+    migration.sql("CREATE TABLE other (id bigint PRIMARY KEY)");
+    migration.set_mapping("name = 'second'\n[[objects]]\ntable = 'other'\ntype = 'other'\nid_space = 9");
+    let _second = migration.follow("");
+    migration.commit("INSERT INTO other VALUES (1)");
+    assert_becomes_idle(&migration);
+}
+
+fn assert_becomes_idle(migration: &Migration) {
     let next_transaction = || migration.sql("SELECT txid_snapshot_xmax(txid_current_snapshot())");
     eventually("no heartbeat follows another", || {
         let before = next_transaction();

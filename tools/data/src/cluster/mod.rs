@@ -7,6 +7,6 @@ mod loader;
 mod shards;
 
 pub use conditions::ConditionArgs;
-pub use key_registry::KeyRegistry;
+pub use key_registry::{Collisions, KeyRegistry};
 pub use loader::{Effect, InFlightArgs, Loader, Overwrite};
 pub use shards::{Cluster, LateWrite, Page, ReadView, Scan, ScannedList, Shard};

@@ -136,14 +136,14 @@ impl Postgres {
     ///
     /// It commits an empty message, which also flushes the transactions that committed asynchronously.
     pub fn mark_log(&mut self) -> Result<Lsn> {
-        Ok(self.commit_message()?.0)
+        Ok(self.commit_message("")?.0)
     }
 
-    /// Commits an empty message, and returns its position and its transaction's id.
-    pub fn commit_message(&mut self) -> Result<(Lsn, u32)> {
-        let [lsn, xid] = self.query_one(
-            "SELECT pg_logical_emit_message(true, 'liana', ''), txid_current() % (1::bigint << 32)",
-        )?;
+    /// Commits a message, and returns its position and its transaction's id. The content must need no quoting.
+    pub fn commit_message(&mut self, content: &str) -> Result<(Lsn, u32)> {
+        let [lsn, xid] = self.query_one(&format!(
+            "SELECT pg_logical_emit_message(true, 'liana', '{content}'), txid_current() % (1::bigint << 32)"
+        ))?;
         Ok((parse_lsn(&lsn)?, xid.parse()?))
     }
 }

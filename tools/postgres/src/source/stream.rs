@@ -34,15 +34,13 @@ pub enum Event {
 }
 
 impl Postgres {
-    pub fn start_stream(mut self, slot: &str, publication: &str, start: Lsn) -> Result<ChangeStream> {
+    pub fn start_stream(self, slot: &str, publication: &str, start: Lsn) -> Result<ChangeStream> {
         let (slot, publication) = (slot.to_owned(), publication.to_owned());
-        // The stream must show each heartbeat. Before version 15, it shows every transaction anyway.
-        let [needs_messages] =
-            self.query_one("SELECT current_setting('server_version_num')::int >= 150000")?;
         self.into_stream(move |connection| {
             let version = PROTOCOL_VERSION.to_string();
-            let mut options = vec![("proto_version", &*version), ("publication_names", &publication)];
-            options.extend((needs_messages == "t").then_some(("messages", "true")));
+            // The stream must show each heartbeat, and what it says.
+            let options =
+                [("proto_version", &*version), ("publication_names", &publication), ("messages", "true")];
             connection.start_replication(&slot, start, &options)
         })
     }

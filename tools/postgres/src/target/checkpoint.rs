@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::changes::{Lsn, StreamPosition};
 use crate::continuity::Commit;
+use crate::left_out::LeftOut;
 use crate::origin::Origin;
 use crate::retry::Temporary;
 
@@ -55,6 +56,9 @@ pub struct Progress {
     /// When the server had started that has last shown the witness.
     #[serde(default)]
     pub server_started: Option<String>,
+    /// The keys that the copy and the stream have found to collide.
+    #[serde(default)]
+    pub left_out: LeftOut,
     /// Liana has saved every change up to this position.
     pub saved: StreamPosition,
     /// No change after this position has been sent to Liana.

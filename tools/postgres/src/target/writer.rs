@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail};
 use liana_client::{Client, Error};
 use liana_data::sql::HashedKey;
-use liana_data::{Fence, KeyRegistry};
+use liana_data::{Collisions, Fence, KeyRegistry};
 use tokio::task::JoinSet;
 
 use super::Target;
@@ -37,13 +37,9 @@ impl<'t> Writer<'t> {
     }
 
     /// Gives the keys their ids, which must precede every write to those. A claim needs no fence, since it replaces nothing.
-    pub async fn claim(&mut self, keys: impl IntoIterator<Item = &HashedKey>) -> Result<()> {
-        match self.registry.claim(keys).await?.values().next() {
-            Some(collision) => bail!(
-                "{collision}. Change or delete the second key, or rename its id_space, and run again with --copy-again"
-            ),
-            None => Ok(()),
-        }
+    /// Returns the keys that cannot have theirs.
+    pub async fn claim(&mut self, keys: impl IntoIterator<Item = &HashedKey>) -> Result<Collisions> {
+        self.registry.claim(keys).await
     }
 
     /// Sends a write as soon as there is room for it. A value of `None` deletes the item.

@@ -12,13 +12,13 @@ That takes a running follower, or a place on the network between an admin and a 
 | Demand `ca.key` for `recover` and `reconfigure`. | It breaks every documented procedure, and spreads the cluster's most powerful key. |
 | Sign every command, and let the leader check that. | The leader would have to parse the signed text again, each chunk of a load would travel twice, and stopping replays would make admins depend on their clocks. |
 | **Sign only what controls the cluster: a new config, and an order to a leader.** | [Built](bugs/follower-learns-admins-password.md). A config is already bytes that name their cluster and epoch, and orders do not pass through followers. |
+| **Also sign the words of each command that changes a shard, and the config that was edited.** | [Built](bugs/follower-makes-up-admins-commands.md), for format 14. The leader puts the operation into words again, so nothing is parsed or sent twice. |
 
 Three things are left:
 
 - **A stock client or a browser sends the password itself.** That is inherent: the contract has them log in at a follower with `AUTH`. So do the client libraries.
-- **What a follower does see allows an admin's other commands:** defining types, pausing shards, reserving ids and bulk loads. Those harm the graph and its availability, as the follower's own key can.
-- **A command reads the config from its follower.** An intruder who answers `liana reconfigure` or `liana upgrade` can falsify the config that the admin edits and signs. The signature could cover the config that was read, for the leader to compare with its own. We did not show that all nodes always encode one epoch alike, and a difference would refuse every change.
-  In `a_follower_cannot_falsify_the_config_that_an_admin_changes`, an admin adds a node, and thereby signs a false address for another. Reading the config from a leader instead would make every change depend on reaching the leaders' HTTP ports, and the command learns from the same follower which nodes are leaders. That was not built.
+- **A signed command can be given again.** The commands' own retries do just that, through any follower and to any leader. To tell the two apart takes either the admin's clock or a record of signatures in each shard's log.
+- **A load's link types are not signed.** The command names them, and the leader gets their numbers from the follower.
 
 ## It can stop a shard with a false report
 

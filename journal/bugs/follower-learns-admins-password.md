@@ -11,7 +11,7 @@ A new config takes a signature of that config, from format 12 on. A post to `/v1
 
 **The tests.** `a_followers_key_does_not_get_the_password_of_an_admin_who_logs_in_at_its_address`, which was an expected failure, `what_a_follower_sees_of_an_admins_commands_neither_changes_the_config_nor_gives_a_leader_orders`, and `a_command_signs_the_config_that_it_proposes_wherever_it_was_given_the_password`.
 
-**The cost.** An earlier password stays exposed until it is replaced. A node of the last release accepts a new one only from this release's commands. [Three powers are left](../limits-of-a-followers-key.md#it-sees-the-passwords-of-those-who-log-in-there).
+**The cost.** An earlier password stays exposed until it is replaced. A node of the last release accepts a new one only from this release's commands. [Some powers are left](../limits-of-a-followers-key.md#it-sees-the-passwords-of-those-who-log-in-there).
 
 ## After a rollback
 

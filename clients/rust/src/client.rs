@@ -214,6 +214,12 @@ impl Client {
         parse(self.pool.call(command, self.deadline).await?.reply)
     }
 
+    /// As [`Client::call`], for a command of Liana's own whose signature covers more than its words.
+    #[doc(hidden)]
+    pub async fn call_signing<T: FromRedisValue>(&self, command: &Cmd, signed: &Cmd) -> Result<T> {
+        parse(self.pool.call_signing(command, signed, self.deadline).await?.reply)
+    }
+
     /// As [`Client::call`], but the answer comes from a follower that has just answered `first`. A follower that is cut
     /// off answers some commands from what it remembers, and cannot answer a write.
     pub async fn call_after<T: FromRedisValue>(&self, first: &Cmd, command: &Cmd) -> Result<T> {

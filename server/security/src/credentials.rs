@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
-use liana_protocol::resp::{AdminKey, CommandBuilder, Purpose};
+use liana_protocol::resp::{AdminKey, CommandBuilder};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
@@ -73,9 +73,11 @@ impl Credentials {
         }
     }
 
-    /// The password with which to propose this cluster config, if that takes another one.
-    pub fn sign_config(&self, config: &[u8]) -> Option<String> {
-        self.admin_key.as_ref().map(|key| key.sign(Purpose::Config(config)))
+    /// The credentials with which to send this command, if it takes an admin's signature.
+    pub fn signed_for(&self, words: &[impl AsRef<[u8]>]) -> Option<Credentials> {
+        let password =
+            self.admin_key.as_ref()?.sign_command(&Vec::from_iter(words.iter().map(AsRef::as_ref)))?;
+        Some(Credentials { password: Some(password), ..self.clone() })
     }
 
     /// Reads `LIANA_CA` and `LIANA_PASSWORD`. There is no flag for the password, because everyone on the machine can

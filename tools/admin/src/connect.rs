@@ -144,12 +144,13 @@ impl ConnectArgs {
             config = config.user(user);
         }
         let credentials = Credentials::new(None, self.any_password())?;
-        if let Some(key) = &credentials.admin_key {
+        if let Some(key) = credentials.admin_key {
             config = config.password(key.command_password()).password_of_command(move |command| {
-                match Vec::from_iter(command.args_iter())[..] {
-                    [Arg::Simple(b"CONFIG.SET"), Arg::Simple(next)] => credentials.sign_config(next),
+                let words = command.args_iter().filter_map(|word| match word {
+                    Arg::Simple(word) => Some(word),
                     _ => None,
-                }
+                });
+                key.sign_command(&Vec::from_iter(words))
             });
         } else if let Some(password) = password() {
             config = config.password(password);

@@ -100,7 +100,7 @@ async fn commit_format(
         if dry_run {
             return Ok(config);
         }
-        let proposed = session.propose(&config.finalized(format)?).await;
+        let proposed = session.propose(&config, &config.finalized(format)?).await;
         proposed.context("the upgrade may have been finalised or not; run the command again")?;
     }
 }

@@ -135,6 +135,7 @@ fn the_tools_log_in_with_a_password_and_the_console_reaches_other_nodes_with_its
     }
     for command in [
         "backup --connect @ copy",
+        "import --connect @ --bulk --links loaded --inverse loaded_by tonight.csv",
         "bench load --address @ --users 200",
         "bench run --address @ --users 200 --rate 200 --warm-up 0 --seconds 1",
     ] {

@@ -14,7 +14,7 @@ use liana_protocol::peer::raft::{
     GroupMessage, HeartbeatStep, RaftMessage, RaftMessageKind, SharedHeartbeat, SnapshotOrder,
 };
 use liana_protocol::peer::{AdminProposal, Message, Proposal};
-use liana_protocol::resp::{AdminKey, Password, Purpose};
+use liana_protocol::resp::{AdminKey, Password, Purpose, config_digest};
 use liana_security::{Credentials, Identity, KeyFolder};
 use rustix::process::Signal;
 
@@ -379,18 +379,26 @@ fn what_a_follower_sees_of_an_admins_commands_neither_changes_the_config_nor_giv
     let post = |path, password| {
         cluster.status(LEADER_HTTP_PORT, &format!("POST {path}"), &format!("Bearer {password}"))
     };
+    let sign =
+        |next: &[u8], edited| key.sign_command(&[b"CONFIG.SET", next, &config_digest(edited)]).unwrap();
+    let grown = with_another_follower(&config);
     let mut thief = connect(&cluster, &keys);
     for seen in [
         key.command_password(),
         key.sign(Purpose::Config(&config.encode())),
+        key.sign(Purpose::Config(&forged)),
+        sign(&config.encode(), &config),
+        sign(&forged, &grown),
         key.sign(Purpose::Post { node: "a-follower-1", path }),
     ] {
         let outcome = propose(&mut thief, &reconfigure, Some(&seen));
         assert!(matches!(&outcome, Outcome::Invalid(why) if why.contains("admin")), "{outcome:?}");
         assert_eq!([path, "/v1/admin/config"].map(|path| post(path, seen.clone())), [403; 2]);
     }
-    let outcome = propose(&mut thief, &reconfigure, Some(&key.sign(Purpose::Config(&forged))));
+    let outcome = propose(&mut thief, &reconfigure, Some(&sign(&forged, &config)));
     assert!(matches!(outcome, Outcome::Done(_)), "{outcome:?}");
+    // An admin whose config has been replaced meanwhile is told so, and edits the new one.
+    assert_eq!(propose(&mut thief, &reconfigure, Some(&sign(&forged, &config))), Outcome::Conflict(1));
     assert_eq!(post(path, key.sign(Purpose::Post { node: "a-leader-1", path })), 415, "it lacks only a body");
 }
 
@@ -411,7 +419,6 @@ fn a_command_signs_the_config_that_it_proposes_wherever_it_was_given_the_passwor
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn what_a_follower_sees_of_an_admins_commands_gives_no_command_for_a_shard() {
     let env = TestEnv::new();
     let mut cluster = Cluster::start(&env);
@@ -420,6 +427,20 @@ fn what_a_follower_sees_of_an_admins_commands_gives_no_command_for_a_shard() {
     let reserve = Operation::AdminCommand { shard: 0, admin_command: AdminCommand::ReserveIds(1 << 40) };
     let outcome = propose(&mut connect(&cluster, &keys), &proposal(0, reserve), heard.lines().last());
     assert!(matches!(outcome, Outcome::Invalid(_)), "the defect: {outcome:?}");
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_follower_cannot_repeat_a_command_that_an_admin_has_signed() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env);
+    let keys = steal_keys(&mut cluster);
+    let key = AdminKey::of(cluster.passwords[2].as_bytes()).unwrap();
+    let seen = key.sign_command(&[b"SHARD.PAUSE", b"0", b"1"]).unwrap();
+    let pause = proposal(0, Operation::AdminCommand { shard: 0, admin_command: AdminCommand::Pause(1) });
+    let [first, second] = [(); 2].map(|()| propose(&mut connect(&cluster, &keys), &pause, Some(&seen)));
+    assert!(matches!(first, Outcome::Done(_)), "{first:?}");
+    assert!(matches!(second, Outcome::Invalid(_)), "the defect: {second:?}");
 }
 
 #[test]
@@ -486,7 +507,6 @@ fn start_liar(env: &TestEnv, truth: &str, lie: &str) -> String {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_follower_cannot_falsify_the_config_that_an_admin_changes() {
     let env = TestEnv::new();
     let cluster = Cluster::start(&env);
@@ -496,7 +516,7 @@ fn a_follower_cannot_falsify_the_config_that_an_admin_changes() {
     let add = format!("reconfigure add new --role follower --region a --address {address} --http {http}");
     let mut command = env.spawn(&format!("{add} --connect {url} --ca cluster.keys/ca.pem"));
     if !command.wait().success() {
-        return println!("{}", command.output());
+        return assert!(command.output().contains("signature is not for"), "{}", command.output());
     }
     let mut admin = cluster.client(&cluster.passwords[2]);
     let config = wait_for("the new config", || {

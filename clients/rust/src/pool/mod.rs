@@ -318,9 +318,14 @@ impl Pool {
     /// Sends an idempotent command to the follower that answered the last one, so that a follower which is cut off is
     /// not asked again and again.
     pub async fn call(&self, command: &Cmd, deadline: Deadline) -> Result<Answer> {
+        self.call_signing(command, command, deadline).await
+    }
+
+    /// The same, with the password that `signed` takes.
+    pub async fn call_signing(&self, command: &Cmd, signed: &Cmd, deadline: Deadline) -> Result<Answer> {
         let last_called = || self.last_called.lock().expect("nothing panics while holding it");
         let first = last_called().and_then(|number| self.index_of(number));
-        let with_login = (self.password_of_command)(command)
+        let with_login = (self.password_of_command)(signed)
             .map(|password| redis::pipe().cmd("AUTH").arg(password).add_command(command.clone()).clone());
         let command = with_login.as_ref().map_or(command.into(), Command::Block);
         let sent = self.send(ConnectionKind::Writes, Target { first, deadline, ..0.into() }, command).await;

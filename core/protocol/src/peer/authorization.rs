@@ -3,8 +3,8 @@
 //! Followers face the clients, so their keys are the likeliest to be stolen. A follower may read and write the graph,
 //! because it does so for its clients. It takes no part in Raft. It may pass on an admin's command only together with
 //! that admin's password, which the leader checks for itself. A follower's files hold only the digests of passwords, so
-//! a thief who has those files cannot make such a command. Nor can one who sees a `liana` command log in
-//! [change the cluster config](crate::resp::AdminKey).
+//! a thief who has those files cannot make such a command. One who sees a `liana` command log in can
+//! give [only those that change nothing](crate::resp::AdminKey).
 //!
 //! The matches below name every variant, so whoever adds a message or an operation must decide who may send it.
 
@@ -12,11 +12,11 @@ use std::fmt;
 
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
-use liana_model::command::{Command, Operation};
+use liana_model::command::Command;
 
 use super::message::{AdminProposal, Message, Proposal};
 use super::validation;
-use crate::resp::{Access, Login, Purpose, Users};
+use crate::resp::{Access, Login, Users, signed_commands};
 
 /// Why a leader does not act on a follower's message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +25,8 @@ pub enum Forbidden {
     LeadersOnly,
     /// The command needs an admin's password, and came with none or with another.
     NeedsAdmin,
+    /// An admin's command password came without a signature for this command.
+    Unsigned,
     /// The message has a value that no client could have given.
     Invalid,
 }
@@ -37,12 +39,17 @@ pub fn authorize_follower(
     topology: &Topology,
     users: Option<&Users>,
 ) -> Result<(), Forbidden> {
-    authorize_kind(from, message, users)?;
+    authorize_kind(from, message, topology, users)?;
     if validation::is_valid(message, topology) { Ok(()) } else { Err(Forbidden::Invalid) }
 }
 
 #[inline]
-fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Result<(), Forbidden> {
+fn authorize_kind(
+    from: NodeId,
+    message: &Message,
+    topology: &Topology,
+    users: Option<&Users>,
+) -> Result<(), Forbidden> {
     use Message::*;
     match message {
         HasSlack(_) => Ok(()),
@@ -63,7 +70,10 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         Epoch(_) | ConfigVersion(_) | ClusterConfig(_) => Ok(()),
         Propose(proposal) => authorize_proposal(from, proposal, || users.is_none()),
         ProposeIfHomed(proposal, _) => authorize_proposal(from, proposal, || users.is_none()),
-        ProposeAsAdmin(request) => authorize_proposal(from, &request.proposal, || is_admin(request, users)),
+        ProposeAsAdmin(request) => {
+            authorize_proposal(from, &request.proposal, || is_admin(request, users))?;
+            if users.is_none() || is_signed(request, topology) { Ok(()) } else { Err(Forbidden::Unsigned) }
+        }
         Group { .. } | SharedHeartbeat(_) | DiskSpace { .. } | Outcome { .. } | ForwardingFailed { .. } => {
             Err(Forbidden::LeadersOnly)
         }
@@ -116,10 +126,11 @@ fn is_admin(request: &AdminProposal, users: Option<&Users>) -> bool {
     let Some(users) = users else { return true };
     let password = request.password.as_bytes();
     users.authenticate(Login { user: None, password }).is_ok_and(|user| user.role == Access::Admin)
-        && match request.proposal.command.as_write().map(|write| &write.operation) {
-            Some(Operation::Reconfigure { config }) => Purpose::Config(config).is_allowed_by(password),
-            _ => true,
-        }
+}
+
+fn is_signed(AdminProposal { password, proposal }: &AdminProposal, topology: &Topology) -> bool {
+    let write = proposal.command.as_write();
+    write.is_none_or(|write| signed_commands::is_allowed(&write.operation, password.as_bytes(), topology))
 }
 
 impl fmt::Display for Forbidden {
@@ -127,6 +138,10 @@ impl fmt::Display for Forbidden {
         formatter.write_str(match self {
             Forbidden::LeadersOnly => "only a leader may send such a message",
             Forbidden::Invalid => "the message has a value that no client could have given",
+            Forbidden::Unsigned => {
+                "the admin's signature is not for this command, or not for a change to the leader's own cluster config. The \
+                 `liana` command may be of an earlier release, or the follower may have another config or have been taken over"
+            }
             Forbidden::NeedsAdmin => {
                 "the command did not come with the password of an admin in the leader's users.toml"
             }

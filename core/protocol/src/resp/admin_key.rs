@@ -1,8 +1,8 @@
 //! Lets Liana's own commands act for an admin without showing any node the admin's password.
 //!
 //! An admin's password is the seed of a key pair. The commands log in with the public half, the *command password*, whose
-//! digest is what the file of users keeps. That has the admin's role, except for the two powers over the cluster itself, each of
-//! which also takes a signature for its [`Purpose`]. So a node that is shown the command password cannot use those.
+//! digest is what the file of users keeps. That has the admin's role, except for all that changes the cluster, its types or its
+//! shards, which also takes a signature for its [`Purpose`]. So a node that is shown the command password can do none of that.
 
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ const COMMAND_PASSWORD_BYTES: usize = COMMAND_PREFIX.len() + 64;
 /// What a signature allows.
 #[derive(Clone, Copy, Serialize)]
 pub enum Purpose<'a> {
-    /// To propose this cluster config, which names its cluster and its epoch.
+    /// To propose this cluster config, which names its cluster and its epoch, before format 14.
     Config(&'a [u8]),
     /// To post to one of a node's routes for admins. It is sent only to a peer that has proved that name.
     Post {
@@ -28,6 +28,8 @@ pub enum Purpose<'a> {
         /// The route.
         path: &'a str,
     },
+    /// To give the command that has these [words](AdminKey::sign_command).
+    Command(&'a [&'a [u8]]),
 }
 
 /// The key pair of an admin's password.

@@ -33,6 +33,7 @@ mod read_parser;
 mod reply;
 mod reply_reader;
 mod request;
+pub(crate) mod signed_commands;
 mod type_scan;
 mod write;
 
@@ -56,6 +57,7 @@ pub use read_parser::ReadParser;
 pub use reply::{Protocol, Reply};
 pub use reply_reader::{Parsed, ReplyReader, Unreadable};
 pub use request::{Control, NO_CLIENT_CACHING, Request};
+pub use signed_commands::config_digest;
 pub use type_scan::{ScanCursor, TypeScanRequest};
 pub(crate) use write::{MAX_PATCH, check_keep, check_retype};
 pub use write::{ObjectPlacement, WriteRequest};

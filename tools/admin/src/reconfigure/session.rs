@@ -12,7 +12,9 @@ use liana_client::{Client, Error};
 use liana_controller::Reconciler;
 use liana_health::name_shards;
 use liana_model::cluster::{Arrival, LogPosition, Topology};
+use liana_model::format::Format;
 use liana_model::{Millis, ShardId};
+use liana_protocol::resp::config_digest;
 use redis::{Value, cmd};
 use tokio::time::sleep;
 
@@ -73,7 +75,7 @@ impl<'a> Session<'a> {
         loop {
             let current = self.fetch().await?;
             match change(&current)? {
-                Some(next) if self.propose(&next).await? => return Ok(next),
+                Some(next) if self.propose(&current, &next).await? => return Ok(next),
                 Some(_) => {}
                 None => return Ok(current),
             }
@@ -82,8 +84,13 @@ impl<'a> Session<'a> {
 
     /// Afterwards the cluster has a config with the epoch of `next`: either `next`, or somebody else's. Returns true if it is
     /// known to be `next`.
-    pub async fn propose(&mut self, next: &Topology) -> Result<bool> {
-        let is_accepted = match self.client.call::<Value>(cmd("CONFIG.SET").arg(next.encode())).await {
+    pub async fn propose(&mut self, edited: &Topology, next: &Topology) -> Result<bool> {
+        let command = cmd("CONFIG.SET").arg(next.encode()).take();
+        let mut signed = command.clone();
+        if edited.format() >= Format::BOUNDED {
+            signed.arg(&config_digest(edited)[..]);
+        }
+        let is_accepted = match self.client.call_signing::<Value>(&command, &signed).await {
             Ok(_) => true,
             Err(Error::Conflict(_)) => false,
             Err(error) => return Err(error.into()),
@@ -149,7 +156,7 @@ impl<'a> Session<'a> {
             reconciler.set_stalled(self.stalled.clone());
             if let Some(next) = reconciler.next_step(at_once, began.elapsed().as_millis() as Millis) {
                 if is_own_turn {
-                    self.propose(&next).await?;
+                    self.propose(&config, &next).await?;
                 }
             } else if config.moving().any(|shard| !self.stalled.contains(&shard)) {
                 progress.remind(|| describe_wait(&config));
@@ -163,7 +170,7 @@ impl<'a> Session<'a> {
                 self.find_stalled(left, &config).await?;
             } else if let Some(next) = config.without_emptied_nodes() {
                 before_removal(&config).await?;
-                self.propose(&next).await?;
+                self.propose(&config, &next).await?;
             } else if let Some(names) = unstarted_leaders(&config).filter(|_| awaits_new_leaders) {
                 progress.remind(|| format!("The shards are waiting for {names} to start and catch up."));
             } else {

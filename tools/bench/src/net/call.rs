@@ -17,7 +17,11 @@ pub fn call<T>(
     let describe_failure = || format!("cannot ask {address} for {}", words[0]);
     let socket = TcpStream::connect_timeout(&address, TIMEOUT).with_context(describe_failure)?;
     socket.set_read_timeout(Some(TIMEOUT))?;
-    let mut stream = liana_security::Credentials::from_environment()?
+    let credentials = liana_security::Credentials::from_environment()?;
+    let mut stream = credentials
+        .signed_for(words)
+        .as_ref()
+        .unwrap_or(credentials)
         .wrap_and_log_in(socket)
         .with_context(describe_failure)?;
     let mut request = Vec::new();

@@ -8,6 +8,12 @@ use super::socket::Socket;
 
 /// Sends a command that must succeed.
 pub async fn request(socket: &mut Socket, args: Vec<String>) -> anyhow::Result<Value> {
+    let signed = liana_security::Credentials::from_environment()?.signed_for(&args);
+    if let Some(password) = signed.and_then(|credentials| credentials.password) {
+        // If this fails, so does the command, which says why.
+        socket.send(&[args!["AUTH", password]]).await;
+        _ = socket.receive().await;
+    }
     socket.send(std::slice::from_ref(&args)).await;
     match socket.receive().await.map_err(|failure| failure.text) {
         Err(text) | Ok(Value::Error(text)) => bail!("`{}` failed: {text}", args.join(" ")),

@@ -166,7 +166,7 @@ advisories: ## Check the dependencies against the database of security advisorie
 	@scripts/test/dependencies.sh
 
 fuzz: build ## Send random tokens, client commands and peer messages
-	for target in tokens plans clients peers followers; do target/release/liana-fuzz $$target || exit; done
+	for target in tokens plans clients proxy peers followers; do target/release/liana-fuzz $$target || exit; done
 
 disk-trials: build ## Damage the files of real nodes 1,200 times, and cut their power 360 times
 	target/release/liana-disk-trials damage --trials 1000

@@ -159,6 +159,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Idle shards share their heartbeats](idle-shards.md): staying current without log entries, and how many shards a new cluster gets.
 - [Speaking the Redis Cluster protocol](redis-cluster.md): computing slots cheaply, knowing which followers work, and what five stock clients needed.
 - [A proxy that makes many followers look like one connection](proxy.md): a floor for each slot, retries that keep their order, and what it costs.
+- [One budget for the proxy](proxy-budget.md): rounds that wait for room, and answers that are asked for again. [Another page](collections-of-the-proxy.md) lists all that can grow there.
 - [When the proxy gathers](proxy-gathering.md): by the rate of reads, and only while that does not fall.
 - [What a stock cluster client costs the servers](stock-client-cost.md): the kernel's work for each packet, and three attempts that did not cut it.
 

@@ -63,7 +63,7 @@ pub use graph::{Count, Id, Link, LinkType, MergedLink, Object, Page, Recent, Ver
 pub use keys::key_id;
 /// What `liana proxy` shares with the client. It is not part of the client's stable interface.
 #[doc(hidden)]
-pub use pool::{Directory, Discovery, Stopwatch, check_region, info_field, timeouts};
+pub use pool::{Directory, Discovery, Listed, Stopwatch, check_region, info_field, timeouts};
 pub use read::{Batch, ById, Dependent, Ids, Independent, Item, List, Plan, Read, Source, Step, each, item};
 pub use scan::{SCAN_END, Scan, ScannedLink, ScannedObject};
 pub use session::Session;

@@ -19,6 +19,7 @@
 mod links;
 mod merge;
 mod parse;
+mod room;
 mod run;
 #[cfg(test)]
 mod tests;
@@ -28,6 +29,7 @@ use liana_model::query::Query;
 use liana_protocol::resp::ReadRequest;
 
 pub use links::links_in_reply;
+pub use room::Room;
 pub use run::Run;
 
 /// The most steps in a plan.
@@ -106,6 +108,25 @@ impl Plan {
     /// How many steps the plan has.
     pub fn steps(&self) -> usize {
         self.steps.len()
+    }
+
+    /// The most reads that the plan can make, whatever it finds.
+    pub fn most_reads(&self) -> usize {
+        let (mut reads, mut id2s) = (0, [0; MAX_STEPS]);
+        for (number, step) in self.steps.iter().enumerate() {
+            let ids = step.form.reference().map_or(1, |reference| reference.count.min(id2s[reference.step]));
+            let limit = match step.query {
+                Query::Range { limit, .. }
+                | Query::After { limit, .. }
+                | Query::FromEnd { limit, .. }
+                | Query::Before { limit, .. } => usize::try_from(limit).unwrap_or(usize::MAX),
+                Query::Object | Query::Count | Query::Since { .. } | Query::ByIds(_) => 1,
+            };
+            id2s[number] =
+                if matches!(step.form, Form::Merge(_)) { limit } else { limit.saturating_mul(ids) };
+            reads += if matches!(step.form, Form::LinksTo(_)) { 1 } else { ids };
+        }
+        reads.min(MAX_ITEMS)
     }
 
     /// The memory that the steps take.

@@ -137,6 +137,24 @@ impl Run {
         self.round
     }
 
+    /// Whether some step belongs to a later round.
+    #[inline]
+    pub fn has_later_steps(&self, plan: &Plan) -> bool {
+        plan.steps.iter().any(|step| step.round > self.round)
+    }
+
+    /// For a round that has been answered, the most ids that the refs of the next one can stand for.
+    #[inline]
+    pub fn most_ids_in_next_round(&self, plan: &Plan) -> usize {
+        let ids = |Ref { step, count, .. }| {
+            let Outcome { answers, merge, .. } = &self.outcomes[step];
+            let returned = || self.answers[answers.clone()].iter().map(|answer| answer.id2s.len()).sum();
+            count.min(merge.as_ref().map_or_else(returned, |merge| merge.id2s().count()))
+        };
+        let steps = plan.steps.iter().filter(|step| step.round == self.round + 1);
+        steps.filter_map(|step| step.form.reference()).map(ids).sum()
+    }
+
     /// Fills `order` with the indexes of the round's reads, such that those of one key are together.
     pub fn order_by_item(&self, plan: &Plan, order: &mut Vec<u16>) {
         order.clear();
@@ -217,7 +235,7 @@ impl Run {
         }
         self.reads.clear();
         self.query_bytes = 0;
-        while self.reads.is_empty() && plan.steps.iter().any(|step| step.round > self.round) {
+        while self.reads.is_empty() && self.has_later_steps(plan) {
             self.round += 1;
             for (number, step) in plan.steps.iter().enumerate() {
                 if step.round == self.round {

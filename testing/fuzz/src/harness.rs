@@ -1,6 +1,7 @@
 //! Leaders, a follower and one client, in memory. The network and the disks are perfect, and only the input
 //! is bad.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use liana_follower::{
@@ -47,6 +48,8 @@ pub struct Harness {
     pub session: Session,
     /// The bytes that the client has been sent.
     pub replies: Vec<u8>,
+    /// Further connections, each with the bytes that it has been sent.
+    pub others: BTreeMap<ClientId, (Session, Vec<u8>)>,
     /// If this is set, it collects each message between nodes, as `(sender, receiver, message)`.
     pub captured: Option<Vec<(NodeId, NodeId, Message)>>,
     /// The last number that was used as a client's id or as a restarted leader's nonce.
@@ -69,6 +72,7 @@ impl Harness {
             client: 0,
             session: Session::new(0),
             replies: Vec::new(),
+            others: BTreeMap::new(),
             captured: if captures_messages { Some(Vec::new()) } else { None },
             serial: last.into(),
         };
@@ -101,6 +105,25 @@ impl Harness {
     pub fn send(&mut self, bytes: &[u8]) {
         self.session.receive(bytes, &mut NodeView::open(&self.follower.shared, 0), &mut self.thread_state);
         self.run_until_idle();
+    }
+
+    /// Adds one of the [other connections](Harness::others).
+    pub fn connect_another(&mut self, session_config: SessionConfig) -> ClientId {
+        self.serial += 1;
+        self.others
+            .insert(self.serial, (Session::with_config(self.serial, session_config.into()), Vec::new()));
+        self.serial
+    }
+
+    /// Like [`Harness::send`], on one of those.
+    pub fn send_as(&mut self, client: ClientId, bytes: &[u8]) {
+        let (session, _) = self.others.get_mut(&client).expect("the connection is open");
+        session.receive(bytes, &mut NodeView::open(&self.follower.shared, 0), &mut self.thread_state);
+        self.run_until_idle();
+    }
+
+    pub fn now(&self) -> Now {
+        self.thread_state.now
     }
 
     /// Lets [`liana_store::TICK`] pass.
@@ -217,8 +240,12 @@ impl Harness {
             thread_state,
             session,
             client,
+            replies,
+            others,
             ..
         } = self;
+        let others = others.iter_mut().map(|(&id, (session, replies))| (id, (session, replies)));
+        let mut sessions = BTreeMap::from_iter(others.chain([(*client, (session, replies))]));
         let now = thread_state.now;
         dispatcher.mux.exchange(now.steady, || now);
         for (number, partition) in partitions.iter_mut().enumerate() {
@@ -227,23 +254,26 @@ impl Harness {
         }
         thread_state.jobs.drain(..).for_each(|job| partitions[shared.partition_for(&job)].submit(job, now));
         for partition in partitions.iter_mut() {
-            for answer in partition.flush(now).filter(|answer| answer.client == *client) {
-                session.deliver(answer, shared, thread_state);
+            for answer in partition.flush(now) {
+                if let Some((session, _)) = sessions.get_mut(&answer.client) {
+                    session.deliver(answer, shared, thread_state);
+                }
             }
             thread_state.jobs.extend(partition.take_jobs());
             dispatcher.collect(partition.take_output());
         }
-        session.continue_plans(&mut NodeView::open(shared, 0), thread_state);
-        let before = self.replies.len();
-        session.sendable().for_each(|piece| self.replies.extend_from_slice(piece));
-        session.consume(self.replies.len() - before);
-        if session.is_paused() {
-            session.resume(&mut NodeView::open(shared, 0), thread_state);
+        let mut has_more = false;
+        for (session, replies) in sessions.into_values() {
+            session.continue_plans(&mut NodeView::open(shared, 0), thread_state);
+            let before = replies.len();
+            session.sendable().for_each(|piece| replies.extend_from_slice(piece));
+            session.consume(replies.len() - before);
+            if session.is_paused() {
+                session.resume(&mut NodeView::open(shared, 0), thread_state);
+            }
+            has_more |= session.sendable().next().is_some() || session.can_continue_plans(thread_state);
         }
-        !thread_state.jobs.is_empty()
-            || partitions.iter().any(Partition::is_busy)
-            || session.sendable().next().is_some()
-            || session.can_continue_plans(thread_state)
+        has_more || !thread_state.jobs.is_empty() || partitions.iter().any(Partition::is_busy)
     }
 
     /// Delivers the messages that one node has queued for another.

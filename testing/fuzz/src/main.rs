@@ -44,6 +44,8 @@ struct Arguments {
 enum Target {
     /// RESP commands
     Clients,
+    /// RESP commands that pass through a proxy
+    Proxy,
     /// Messages between nodes
     Peers,
     /// Messages that are sent with a follower's key
@@ -57,6 +59,7 @@ enum Target {
 fn fuzz(target: Target, seeds: Range<u64>, threads: usize) -> anyhow::Result<Stats> {
     let run_round: fn(&mut SmallRng, &mut Round) = match target {
         Target::Clients => targets::clients::run_round,
+        Target::Proxy => targets::proxy::run_round,
         Target::Peers => targets::peers::run_round,
         Target::Followers => targets::followers::run_round,
         Target::Plans => targets::plans::run_round,

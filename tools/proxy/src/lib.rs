@@ -18,6 +18,7 @@
 //! | What a connection is promised | Where |
 //! |---|---|
 //! | Replies in order, each within five seconds | [`connection`] |
+//! | Large replies and wide plans wait their turn, and are not refused | [`connection::room`], [`budget`] |
 //! | No going back | [`upstream::floors`] |
 //! | No part of a bulk load | [`connection::bulk_loads`] |
 //! | Its own writes | [`connection::own_writes`] |
@@ -27,7 +28,10 @@
 
 #![allow(rustdoc::private_intra_doc_links)]
 
+mod budget;
 mod connection;
+#[doc(hidden)]
+pub mod in_memory;
 mod listener;
 mod metrics;
 mod port;

@@ -23,7 +23,7 @@ pub struct Port {
     /// How much of `output` the socket has taken.
     sent: usize,
     /// The memory of a client's TLS.
-    tls_bytes: usize,
+    pub tls_bytes: usize,
     /// Set while nothing is being done for the socket.
     pub sleeper: Option<Sleeper>,
 }
@@ -69,11 +69,6 @@ impl Port {
 
     pub fn bytes(&self) -> usize {
         self.input.capacity() + self.output.capacity() + self.tls_bytes
-    }
-
-    /// Returns by how much that has grown.
-    pub fn set_tls_bytes(&mut self, bytes: usize) -> usize {
-        bytes.saturating_sub(std::mem::replace(&mut self.tls_bytes, bytes))
     }
 
     /// Frees what a burst has left behind.

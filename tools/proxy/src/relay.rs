@@ -18,8 +18,6 @@ use crate::upstream::{Failure, Lane, LinkId, NEXT_REPLIES, Upstream};
 
 /// How often deadlines and memory are checked.
 pub const UPKEEP_EVERY: Millis = 50;
-/// Memory is also checked whenever this part of it has arrived. A small command takes ten times its size.
-const CHECKS_PER_FILL: usize = 32;
 /// Clients that have not logged in may have this part of the memory between them.
 const STRANGERS_PART: usize = 4;
 
@@ -31,23 +29,19 @@ pub struct Relay {
     /// The thread's label in the metrics.
     thread: String,
     is_gathering: IntGauge,
-    memory: usize,
-    received_since_check: usize,
     is_draining: bool,
     /// A connection that comes before this time may have spent a long freeze in a listener's backlog.
     trusts_from: Millis,
 }
 
 impl Relay {
-    pub fn new(thread: u16, upstream: Upstream, memory: usize) -> Relay {
+    pub fn new(thread: u16, upstream: Upstream) -> Relay {
         Relay {
             connections: SlotMap::default(),
             is_gathering: upstream.metrics.gathering.with_label_values(&[thread.to_string()]),
             upstream,
             read: ReadRequest::default(),
             thread: thread.to_string(),
-            memory,
-            received_since_check: 0,
             is_draining: false,
             trusts_from: 0,
         }
@@ -102,8 +96,8 @@ impl Relay {
         }
     }
 
-    /// Gives the replies in a link's input to the connections that wait for them.
-    pub fn take_replies(&mut self, id: LinkId) {
+    /// Gives the replies in a link's input to the connections that wait for them. Its last `received` bytes are new.
+    pub fn take_replies(&mut self, id: LinkId, received: usize) {
         self.prefetch_for_replies(id);
         let mut input = std::mem::take(&mut self.upstream.links[id].port.input);
         let mut rest = &input[..];
@@ -123,8 +117,7 @@ impl Relay {
                 Err(failure) => return self.fail_link(id, failure),
             }
         }
-        let taken = input.len() - rest.len();
-        input.drain(..taken);
+        input.drain(..input.len() - rest.len());
         let link = &mut self.upstream.links[id];
         link.port.input = input;
         release_if_empty(&mut link.port.input);
@@ -136,7 +129,7 @@ impl Relay {
                 connection.take_ticket(waiter, &mut self.upstream);
             }
         }
-        self.note_growth(taken);
+        self.note_growth(received);
     }
 
     fn prefetch_for_replies(&self, id: LinkId) {
@@ -206,8 +199,8 @@ impl Relay {
 
     /// Returns whether the memory has been checked, which may have closed connections and links.
     pub fn note_growth(&mut self, bytes: usize) -> bool {
-        self.received_since_check += bytes + std::mem::take(&mut self.upstream.repeated_bytes);
-        let is_due = self.received_since_check > self.memory / CHECKS_PER_FILL;
+        self.upstream.memory.note_growth(bytes);
+        let is_due = self.upstream.memory.needs_count();
         if is_due {
             self.limit_memory();
         }
@@ -222,7 +215,7 @@ impl Relay {
         let mut total = 0;
         for (bytes, _, id) in strangers {
             total += bytes;
-            if total > self.memory / STRANGERS_PART {
+            if total > self.upstream.memory.limit / STRANGERS_PART {
                 self.evict(id, "memory");
             }
         }
@@ -234,19 +227,19 @@ impl Relay {
             Connection(ConnectionId),
             Link(LinkId),
         }
-        self.received_since_check = 0;
+        let limit = self.upstream.memory.limit;
         self.limit_strangers();
         let holders = || {
             let links = self.upstream.links.iter().map(|(id, link)| (link.bytes(), Holder::Link(id)));
             self.connections.iter().map(|(id, it)| (it.bytes(), Holder::Connection(id))).chain(links)
         };
         let mut total: usize = holders().map(|(bytes, _)| bytes).sum();
-        self.upstream.has_spare_memory = total < self.memory / 2;
-        let mut largest = if total > self.memory { holders().collect() } else { Vec::new() };
+        self.upstream.memory.note_count(total);
+        let mut largest = if total > limit { holders().collect() } else { Vec::new() };
         largest.sort_unstable_by_key(|&(bytes, _)| Reverse(bytes));
         for (bytes, holder) in largest {
             match holder {
-                _ if total <= self.memory => break,
+                _ if total <= limit => break,
                 Holder::Connection(id) => self.evict(id, "memory"),
                 Holder::Link(id) => {
                     self.fail_link(id, Failure::Broken("the proxy is out of --memory".into()))

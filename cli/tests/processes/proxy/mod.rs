@@ -7,6 +7,7 @@ mod freezes;
 mod limits;
 mod plans;
 mod reads;
+mod room;
 mod scans;
 mod socket;
 pub mod sweep;

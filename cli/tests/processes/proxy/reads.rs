@@ -211,7 +211,6 @@ fn a_deep_pipeline_of_misses_leaves_a_follower_that_is_cut_off() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_pipeline_of_large_objects_is_served_in_full_after_many_small_ones() {
     let env = TestEnv::new();
     let _server = env.serve("--threads 1");
@@ -219,7 +218,7 @@ fn a_pipeline_of_large_objects_is_served_in_full_after_many_small_ones() {
     proxy.client().put_a_megabyte(1, "x");
     let replies = proxy.send(&format!("{}{}QUIT\n", "OBJ.GET 2\n".repeat(3000), "OBJ.GET 1\n".repeat(300)));
     std::thread::sleep(std::time::Duration::from_secs(6));
-    assert_eq!(replies.lines().map(Result::unwrap).find(|line| line.starts_with('-')), None, "the defect");
+    assert_eq!(replies.lines().map(Result::unwrap).find(|line| line.starts_with('-')), None);
 }
 
 #[test]

@@ -28,13 +28,22 @@ pub struct Directory {
     pub(super) lenders: Vec<(String, u8)>,
 }
 
+/// One follower of a [`Directory`].
 #[derive(Debug, PartialEq, Eq)]
 pub struct Listed {
+    /// The node's name.
     pub name: String,
+    /// Where its clients connect.
     pub address: String,
 }
 
 impl Directory {
+    /// A region whose followers have been given no slots.
+    pub fn new(region: &str, shards: u16, followers: Vec<Listed>) -> Directory {
+        let (slots, cells, lenders) = Default::default();
+        Directory { region: region.into(), shards, knows_loads: true, followers, slots, cells, lenders }
+    }
+
     /// Assigns the ids to the followers.
     pub fn routes(&self) -> Routes {
         let names: Vec<_> = self.followers.iter().map(|follower| follower.name.as_str()).collect();

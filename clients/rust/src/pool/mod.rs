@@ -29,7 +29,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 pub use self::dial::Command;
 use self::dial::Dialer;
-pub use self::discovery::{Directory, check_region, info_field};
+pub use self::discovery::{Directory, Listed, check_region, info_field};
 use self::discovery::{Region, discover};
 pub use self::follower::ConnectionKind;
 use self::follower::Follower;

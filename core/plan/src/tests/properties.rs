@@ -84,7 +84,12 @@ pub fn check(run: &mut Run, steps: &[Step], graph: &Graph, mut seed: u64) -> Str
             assert!(!run.is_round_answered());
             graph.answer(run, &plan, index, [None, Some(2), Some(usize::MAX)][random() % 3]);
         }
-        if !run.next_round(&plan) {
+        let (round, most_ids) = (run.round(), run.most_ids_in_next_round(&plan));
+        if run.next_round(&plan) {
+            // A step that looks for links to a ref's ids makes one read, even if there are none.
+            assert!(run.round() > round + 1 || run.reads().len() <= most_ids + steps.len());
+        } else {
+            assert!(rounds.iter().map(Vec::len).sum::<usize>() <= plan.most_reads());
             let reply = reply_of(run, &plan);
             assert_eq!((reply.clone(), rounds), model::run(steps, graph));
             return reply;

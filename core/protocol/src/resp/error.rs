@@ -83,6 +83,8 @@ impl Code {
 /// The proxy reads the number that follows these words.
 const OTHER_LOAD: &str =
     "this read would show a part of a bulk load, so try again; the shard's last load here is ";
+const TOO_MANY_REPLIES: &str =
+    "this connection has too many replies unread; read them, or ask for less at a time";
 
 impl Error {
     /// Refuses a read whose answers must come from another bulk load than the one that its shard has.
@@ -95,6 +97,19 @@ impl Error {
     #[cold]
     pub fn timeout_has_passed() -> Error {
         Code::Unavailable.because("the command's timeout passed while it waited, so it was dropped")
+    }
+
+    /// Refuses a read whose answer has no room among its connection's replies.
+    #[cold]
+    pub fn too_many_replies() -> Error {
+        Code::Overloaded.because(TOO_MANY_REPLIES)
+    }
+
+    /// Whether an encoded reply is [that](Error::too_many_replies).
+    pub fn is_too_many_replies(reply: &[u8]) -> bool {
+        reply
+            .strip_prefix(b"-OVERLOADED ")
+            .is_some_and(|message| message.starts_with(TOO_MANY_REPLIES.as_bytes()))
     }
 
     /// The load in an encoded reply, if that is an [`Error::other_load`].

@@ -55,7 +55,7 @@ pub use quotes::unquote;
 pub use read::{Freshness, MAX_ITEMS, ReadRequest};
 pub use read_parser::ReadParser;
 pub use reply::{Protocol, Reply};
-pub use reply_reader::{Parsed, ReplyReader, Unreadable};
+pub use reply_reader::{Parsed, PartialReply, ReplyReader, Unreadable};
 pub use request::{Control, NO_CLIENT_CACHING, Request};
 pub use signed_commands::config_digest;
 pub use type_scan::{ScanCursor, TypeScanRequest};

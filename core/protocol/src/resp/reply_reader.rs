@@ -122,18 +122,23 @@ impl<'a> ReplyReader<'a> {
         let start = self.position;
         let mut values = 1u64;
         while values > 0 {
-            let inner = match self.peek(0)? {
-                b':' if self.peek(1)? != b'-' => self.integer().map(|_| 0),
-                _ if self.nil()? => Ok(0),
-                b'$' => self.span().map(|_| 0),
-                b'*' => self.array(),
-                b'%' => self.header(b'%').map(|pairs| pairs.saturating_mul(2)),
-                b':' | b'+' | b'-' => self.line().map(|_| 0),
-                _ => Err(Unreadable::Malformed),
-            };
-            values = (values - 1).saturating_add(inner?);
+            values = (values - 1).saturating_add(self.head()?);
         }
         Ok(&self.bytes[start..self.position])
+    }
+
+    /// Reads a value without its elements, and returns how many of those follow.
+    #[inline]
+    pub fn head(&mut self) -> Parsed<u64> {
+        match self.peek(0)? {
+            b':' if self.peek(1)? != b'-' => self.integer().map(|_| 0),
+            _ if self.nil()? => Ok(0),
+            b'$' => self.span().map(|_| 0),
+            b'*' => self.array(),
+            b'%' => self.header(b'%').map(|pairs| pairs.saturating_mul(2)),
+            b':' | b'+' | b'-' => self.line().map(|_| 0),
+            _ => Err(Unreadable::Malformed),
+        }
     }
 
     /// Reads the push that answers a ticket, if one is next. Returns the ticket and the encoded reply.
@@ -177,6 +182,54 @@ impl<'a> ReplyReader<'a> {
             }
             Some(_) => Err(Unreadable::Malformed),
             None => Err(Unreadable::Incomplete),
+        }
+    }
+}
+
+/// Finds the end of a reply or a push that arrives in pieces, and looks at each of its values once. To read a long one from its
+/// start after each piece would take a time that grows with the square of its length.
+#[derive(Clone, Copy, Debug)]
+pub struct PartialReply {
+    checked: usize,
+    missing_values: u64,
+}
+
+impl Default for PartialReply {
+    fn default() -> PartialReply {
+        PartialReply { checked: 0, missing_values: 1 }
+    }
+}
+
+impl PartialReply {
+    /// Takes all that has arrived, from the reply's start. Returns its length once it is whole.
+    pub fn find_end(&mut self, bytes: &[u8]) -> Parsed<usize> {
+        let mut reader = ReplyReader { bytes, position: self.checked };
+        while self.missing_values > 0 {
+            let is_push = self.checked == 0 && reader.is_next(b'>')?;
+            let elements = if is_push { reader.header(b'>')? } else { reader.head()? };
+            self.missing_values = (self.missing_values - 1).saturating_add(elements);
+            self.checked = reader.position;
+        }
+        Ok(self.checked)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_end_of_a_partial_reply_is_found_without_looking_back() {
+        for reply in ["*3 :1 *2 $4 *1\r\n _ -ERR", ">3 +ticket :7 %1 $0  *-1", "+OK"] {
+            let reply = format!("{reply} ").replace(' ', "\r\n");
+            let (mut partial, mut bytes) = (PartialReply::default(), Vec::new());
+            for &byte in reply.as_bytes() {
+                assert_eq!(partial.find_end(&bytes), Err(Unreadable::Incomplete));
+                bytes[..partial.checked].fill(b'?');
+                bytes.push(byte);
+            }
+            bytes.extend(b":2\r\n");
+            assert_eq!(partial.find_end(&bytes), Ok(reply.len()));
         }
     }
 }

@@ -18,23 +18,74 @@ const TICKS_TO_ANSWER: u64 = 5000 / liana_store::TICK;
 /// A longer command from a client that has not logged in ends the connection.
 const UNAUTHENTICATED_LIMIT: usize = 16 << 10;
 
+/// A client's connection, to the follower or to a proxy.
+pub trait Door {
+    fn harness(&self) -> &Harness;
+    /// Sends the bytes, and waits until everything is idle.
+    fn send(&mut self, bytes: &[u8]);
+    fn end_input(&mut self);
+    fn replies(&self) -> &[u8];
+    fn is_unauthenticated(&self) -> bool;
+    fn is_finished(&self) -> bool;
+    /// Lets [`liana_store::TICK`] pass.
+    fn tick(&mut self);
+    fn reconnect(&mut self, config: SessionConfig);
+}
+
+impl Door for Harness {
+    fn harness(&self) -> &Harness {
+        self
+    }
+
+    fn send(&mut self, bytes: &[u8]) {
+        Harness::send(self, bytes);
+    }
+
+    fn end_input(&mut self) {
+        self.session.end_input();
+    }
+
+    fn replies(&self) -> &[u8] {
+        &self.replies
+    }
+
+    fn is_unauthenticated(&self) -> bool {
+        self.session.is_unauthenticated()
+    }
+
+    fn is_finished(&self) -> bool {
+        self.session.is_finished()
+    }
+
+    fn tick(&mut self) {
+        Harness::tick(self);
+    }
+
+    fn reconnect(&mut self, config: SessionConfig) {
+        Harness::reconnect(self, config);
+    }
+}
+
 pub fn run_round(random: &mut SmallRng, round: &mut Round) {
-    let mut harness = Harness::new(Survive::Nothing, false);
+    run_round_at(&mut Harness::new(Survive::Nothing, false), random, round);
+}
+
+pub fn run_round_at(door: &mut impl Door, random: &mut SmallRng, round: &mut Round) {
     while !round.is_over() {
         // Send some well-framed commands, and then perhaps a badly framed one, which may end the connection.
         let well_framed = random.random_range(0..12);
         let mut sent = 0;
         let mut feed_reads = 0;
         while sent < well_framed && !round.is_over() {
-            let is_block = random.random_ratio(1, 6) && !harness.session.is_unauthenticated();
+            let is_block = random.random_ratio(1, 6) && !door.is_unauthenticated();
             let commands = if is_block {
-                mutated_block(random, &harness)
+                mutated_block(random, door.harness())
             } else {
-                vec![mutated_command(random, &harness)]
+                vec![mutated_command(random, door.harness())]
             };
             let bytes: Vec<u8> = commands.iter().flat_map(frame).collect();
-            let is_last = harness.session.is_unauthenticated() && bytes.len() > UNAUTHENTICATED_LIMIT;
-            round.input(|| send_input(random, &mut harness, &bytes));
+            let is_last = door.is_unauthenticated() && bytes.len() > UNAUTHENTICATED_LIMIT;
+            round.input(|| send_input(random, door, &bytes));
             feed_reads += count_feed_reads(&bytes);
             sent += commands.iter().filter(|words| !words.is_empty()).count();
             if is_last {
@@ -43,20 +94,16 @@ pub fn run_round(random: &mut SmallRng, round: &mut Round) {
         }
         let broken = random.random() && !round.is_over();
         if broken {
-            let mut bytes = frame(&mutated_command(random, &harness));
+            let mut bytes = frame(&mutated_command(random, door.harness()));
             // As a connection's first command, it loses its framing altogether and so is read as inline commands.
             bytes.retain(|&byte| well_framed != 0 || !b"*$\r".contains(&byte));
             (0..random.random_range(1..4)).for_each(|_| mutate_bytes(random, &mut bytes));
-            round.input(|| send_input(random, &mut harness, &bytes));
+            round.input(|| send_input(random, door, &bytes));
             feed_reads += count_feed_reads(&bytes);
         }
-        let replies = disconnect(&mut harness, feed_reads);
+        let replies = disconnect(door, feed_reads);
         assert!(replies == sent || (broken && replies > sent), "{sent} commands got {replies} replies");
-        harness.reconnect(if random.random_ratio(1, 5) {
-            with_passwords()
-        } else {
-            SessionConfig::default()
-        });
+        door.reconnect(if random.random_ratio(1, 5) { with_passwords() } else { SessionConfig::default() });
     }
 }
 
@@ -85,12 +132,12 @@ fn mutated_block(random: &mut SmallRng, harness: &Harness) -> Vec<Words> {
 }
 
 /// Sends the bytes in two pieces. Returns false if they were answered at once with `ERR`.
-fn send_input(random: &mut SmallRng, harness: &mut Harness, bytes: &[u8]) -> bool {
-    let before = harness.replies.len();
+fn send_input(random: &mut SmallRng, door: &mut impl Door, bytes: &[u8]) -> bool {
+    let before = door.replies().len();
     let (head, tail) = bytes.split_at(random.random_range(0..=bytes.len()));
-    harness.send(head);
-    harness.send(tail);
-    !harness.replies[before..].starts_with(b"-ERR")
+    door.send(head);
+    door.send(tail);
+    !door.replies()[before..].starts_with(b"-ERR")
 }
 
 /// An upper bound on the `XREAD` and `XRANGE` commands in the input, whatever its framing.
@@ -101,15 +148,15 @@ fn count_feed_reads(bytes: &[u8]) -> usize {
 }
 
 /// Ends the client's input, and returns how many replies it got. Each reply must be well formed.
-fn disconnect(harness: &mut Harness, mut feed_reads: usize) -> usize {
-    harness.session.end_input();
+fn disconnect(door: &mut impl Door, mut feed_reads: usize) -> usize {
+    door.end_input();
     for _ in 0..TICKS_TO_ANSWER {
-        if !harness.session.is_finished() {
-            harness.tick();
+        if !door.is_finished() {
+            door.tick();
         }
     }
-    assert!(harness.session.is_finished(), "a command was not answered within five seconds");
-    let mut rest = &harness.replies[..];
+    assert!(door.is_finished(), "a command was not answered within five seconds");
+    let mut rest = door.replies();
     let mut count = 0;
     while !rest.is_empty() {
         // A push answers a ticket, whose command has been counted.

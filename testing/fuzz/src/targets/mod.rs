@@ -4,4 +4,5 @@ pub mod clients;
 pub mod followers;
 pub mod peers;
 pub mod plans;
+pub mod proxy;
 pub mod tokens;

@@ -22,8 +22,18 @@ pub struct Atomic {
     ids: Vec<Id>,
     floors: Map<Slot, Version>,
     attempts: u8,
+    /// The most items that the follower will read for it.
+    pub items: usize,
     /// The client has given `WATERMARKS` itself.
     pub shows_watermarks: bool,
+}
+
+impl Atomic {
+    pub fn bytes(&self) -> usize {
+        size_of::<Atomic>()
+            + self.ids.capacity() * size_of::<Id>()
+            + self.floors.capacity() * size_of::<(Slot, Version)>()
+    }
 }
 
 /// A follower's reply, divided.
@@ -39,11 +49,12 @@ impl Connection {
         &mut self,
         words: &[&[u8]],
         (options, ids): (&ReadRequest, Vec<Id>),
+        items: usize,
         is_private: bool,
         upstream: &mut Upstream,
     ) -> Step {
         let (id, shows_watermarks) = (ids[0], options.shows_watermarks);
-        let atomic = Box::new(Atomic { ids, floors: Map::default(), attempts: 0, shows_watermarks });
+        let atomic = Box::new(Atomic { ids, floors: Map::default(), attempts: 0, items, shows_watermarks });
         self.take_read(Read::whole(words, options, id, atomic, is_private), options.timeout, upstream)
     }
 
@@ -94,7 +105,7 @@ impl Connection {
         } else if is_old {
             read.up_to = up_to;
             upstream.metrics.retries.inc();
-            self.replace_parts(number, Read::forget_attempts);
+            self.replace_parts(number, upstream, Read::forget_attempts);
             self.send_parts(number, upstream);
             return None;
         }
@@ -122,22 +133,28 @@ impl Answers<'_> {
 /// Copies a value, with its nils and its absent objects as the client wants them. A link's absences are all dated, so no other
 /// array begins with a number and a nil.
 fn copy(value: &[u8], protocol: Protocol, dates_absences: bool, out: &mut Vec<u8>) -> Parsed<()> {
-    let mut reader = ReplyReader::new(value);
+    // The bytes from `copied` on are as the client wants them. `starts` says where the last two heads began.
+    let (mut reader, mut copied, mut starts) = (ReplyReader::new(value), 0, [0; 2]);
     while reader.consumed() < value.len() {
-        let mut ahead = ReplyReader::new(&value[reader.consumed()..]);
-        if let Ok(version) = ahead.array_of(3).and_then(|()| ahead.integer())
-            && ahead.nil()?
-        {
-            reader.value()?;
-            Reply::new(out, protocol).object(&[], dates_absences.then_some(version));
-        } else if reader.nil()? {
-            Reply::new(out, protocol).nil();
-        } else if reader.is_next(b'*')? {
-            Reply::new(out, protocol).array(reader.array()? as usize);
+        let start = reader.consumed();
+        if reader.nil()? {
+            let mut before = ReplyReader::new(&value[starts[0]..start]);
+            if let Ok(version) = before.array_of(3).and_then(|()| before.integer()) {
+                out.extend_from_slice(&value[copied..starts[0]]);
+                reader.value()?;
+                Reply::new(out, protocol).object(&[], dates_absences.then_some(version));
+            } else {
+                out.extend_from_slice(&value[copied..start]);
+                Reply::new(out, protocol).nil();
+            }
+            copied = reader.consumed();
+            starts = [copied; 2];
         } else {
-            out.extend_from_slice(reader.value()?);
+            reader.head()?;
+            starts = [starts[1], start];
         }
     }
+    out.extend_from_slice(&value[copied..]);
     Ok(())
 }
 

@@ -31,7 +31,7 @@ impl Connection {
         if read_of(&mut self.queue, number).restarts >= MAX_RESTARTS {
             return false;
         }
-        self.replace_parts(number, Read::restart);
+        self.replace_parts(number, upstream, Read::restart);
         upstream.bulk_load = load;
         self.send_parts(number, upstream);
         true

@@ -8,21 +8,27 @@ use std::collections::VecDeque;
 
 use liana_model::Millis;
 use liana_protocol::input_age::{InputAge, MAX_INPUT_AGE};
-use liana_protocol::resp::{Code, Error, Frame, Framing, Outline, ReadRequest, Request, no_auth, unquote};
+use liana_protocol::resp::{
+    Code, Error, Frame, Framing, MAX_BLOCK, Outline, ReadRequest, Request, no_auth, unquote,
+};
 use liana_protocol::send_times::{MAX_BACKLOG_WAIT, backlog_refusal};
 
 use super::backlog::Backlog;
+use super::queue::State;
 use super::read::Read;
 use super::{Connection, plans};
 use crate::prefetch::prefetch_ends;
 use crate::upstream::{Fit, Upstream};
 
-const MAX_COMMANDS: usize = 16_384;
+/// Those that have their answers count only by their size.
+const MAX_UNANSWERED: usize = 16_384;
 /// The commands and unsent replies at which a connection is full.
 pub const MAX_BYTES: usize = 32 << 20;
 const FEW_COMMANDS: usize = 64 << 10;
 /// Like [`MAX_BACKLOG_WAIT`], for a command that changes nothing.
-const MAX_BACKLOG_WAIT_OF_READ: Millis = 3500;
+pub const MAX_BACKLOG_WAIT_OF_READ: Millis = 3500;
+/// The same behind a read that has asked to block, whose wait is no sign of too much load.
+const MAX_BACKLOG_WAIT_BEHIND_BLOCKING_READ: Millis = MAX_BLOCK + 500;
 /// Reads that have waited this long for a write may never be sent, so they no longer keep later commands in the socket.
 const STUCK_AFTER: Millis = 1500;
 /// The limit on a command, and on the replies, of a client that has not logged in.
@@ -50,6 +56,8 @@ pub struct Intake {
     may_read_ahead: bool,
     /// When the connection was last found full.
     full_at: Millis,
+    /// When it was last found full behind a blocking read.
+    blocked_at: Millis,
     /// The next command is at least this long.
     needed: usize,
     /// How many bytes have been received, and what that count was at each time when some arrived.
@@ -80,14 +88,25 @@ impl Intake {
     }
 
     pub fn bytes(&self) -> usize {
+        self.backlog_bytes() + self.arrivals.capacity() * size_of::<(usize, Millis)>()
+    }
+
+    pub fn shrink(&mut self) {
+        super::shrink(&mut self.arrivals);
+    }
+
+    fn backlog_bytes(&self) -> usize {
         self.backlog.as_ref().map_or(0, |backlog| backlog.bytes())
     }
 
     /// The refusal of the command that is being taken, if the connection's own earlier commands have kept it too long.
     pub fn refusal(&self, changes_nothing: bool) -> Option<Error> {
-        let waited = self.backlog.as_ref().map(|backlog| self.full_at.saturating_sub(backlog.sent_at()))?;
+        let backlog = self.backlog.as_ref()?;
+        let waited = self.full_at.saturating_sub(backlog.sent_at());
+        let is_excused =
+            backlog.sent_at() <= self.blocked_at && waited < MAX_BACKLOG_WAIT_BEHIND_BLOCKING_READ;
         match changes_nothing {
-            true => (waited >= MAX_BACKLOG_WAIT_OF_READ)
+            true => (waited >= MAX_BACKLOG_WAIT_OF_READ && !is_excused)
                 .then(|| Code::Overloaded.because("keep fewer reads unanswered")),
             false => (waited >= MAX_BACKLOG_WAIT).then(backlog_refusal),
         }
@@ -106,7 +125,7 @@ impl Intake {
         self.age.note_event(now);
         self.age.note_read(received);
         self.age.note_left_unread(!is_drained, now);
-        self.may_have_old_keys = self.age.age(buffered + self.bytes(), now) > MAX_INPUT_AGE;
+        self.may_have_old_keys = self.age.age(buffered + self.backlog_bytes(), now) > MAX_INPUT_AGE;
     }
 
     fn note_received(&mut self, bytes: usize, now: Millis) {
@@ -170,6 +189,9 @@ impl Connection {
         self.intake.check_age(received, self.port.input.len(), is_drained, now);
         if self.intake.is_full {
             self.intake.full_at = now;
+            if matches!(self.queue.front(), Some(State::Ordered(it)) if it.blocking_read.is_some()) {
+                self.intake.blocked_at = now;
+            }
         }
         let mut piece = Vec::new();
         if let Some(backlog) = &mut self.intake.backlog {
@@ -183,6 +205,7 @@ impl Connection {
         } else {
             self.intake.note_received(received, now);
         }
+        self.send_backlog(upstream);
         self.take_commands(read, upstream);
         self.review_backlog(upstream);
         // This comes before the reply to a login is sent, so that no client is evicted after it.
@@ -193,7 +216,7 @@ impl Connection {
     }
 
     fn review_backlog(&mut self, upstream: &Upstream) {
-        let is_stranger = self.is_stranger();
+        let (is_stranger, has_unread_replies) = (self.is_stranger(), self.has_unread_replies());
         let intake = &mut self.intake;
         if !intake.is_paused() {
             if intake.backlog.take_if(|backlog| backlog.is_empty()).is_some() {
@@ -205,8 +228,8 @@ impl Connection {
             intake.backlog.get_or_insert_with(|| Backlog::new(sent_at).into());
         }
         if let Some(backlog) = &mut intake.backlog {
-            intake.may_read_ahead = upstream.has_spare_memory;
-            backlog.note_unread_replies(intake.is_full && self.port.unsent() > MAX_BYTES / 2, upstream.now);
+            intake.may_read_ahead = upstream.memory.has_spare();
+            backlog.note_unread_replies(intake.is_full && has_unread_replies, upstream.now);
         }
     }
 
@@ -292,8 +315,9 @@ impl Connection {
             self.queue.get(read).is_some() && now < self.queue.arrived_at(read) + STUCK_AFTER
         });
         let max_bytes = if self.account.is_some() { MAX_BYTES } else { MAX_STRANGER_BYTES };
+        let unanswered = self.order.unanswered + self.own_writes.blocked_reads.len() + self.window.in_flight;
         let holds_too_much =
-            self.queue.len() >= MAX_COMMANDS || self.queue.bytes() + self.port.unsent() > max_bytes;
+            unanswered >= MAX_UNANSWERED || self.queue.bytes() + self.port.unsent() > max_bytes;
         (holds_too_much && self.intake.block_commands == 0)
             || self.window.is_full(!self.pacing.backlog.is_empty() || will_soon_send)
             || self.order.is_full()
@@ -345,7 +369,7 @@ impl Connection {
         match request {
             Some(Request::Read) if read.is_atomic => {
                 let ids = read.items.iter().map(|item| item.0.id).collect();
-                self.take_atomic(words, (read, ids), is_private, upstream)
+                self.take_atomic(words, (read, ids), read.items.len(), is_private, upstream)
             }
             Some(Request::Read) => self.take_read(Read::new(words, read, is_private), read.timeout, upstream),
             Some(Request::Plan) => self.take_plan(words, upstream),

@@ -61,6 +61,9 @@ impl Connection {
         self.close_private_link(upstream);
         let is_early = login.is_some() && self.intake.arrived_at < self.wrong_passwords.checks_from;
         let is_accepted = login.is_none();
+        let bytes = size_of::<PendingLogin>()
+            + login.map_or(0, |it| it.user.map_or(0, <[u8]>::len) + it.password.len())
+            + hello.as_ref().and_then(|it| it.name.as_ref()).map_or(0, Vec::len);
         let reason = "too many wrong passwords; wait for each reply before trying again";
         let login = PendingLogin {
             account,
@@ -71,7 +74,7 @@ impl Connection {
             refuse_at: (upstream.now + failed_login_delay(self.wrong_passwords.count))
                 .min(self.intake.arrived_at + MAX_LOGIN_DELAY),
         };
-        let number = self.queue.push(State::Login(login.into()), 0, self.intake.arrived_at);
+        let number = self.queue.push(State::Login(login.into()), bytes, self.intake.arrived_at);
         if is_accepted {
             self.accept_login(number, upstream);
         } else {

@@ -23,8 +23,10 @@ mod plans;
 mod queue;
 mod read;
 mod reads;
+pub mod room;
 mod sweeping;
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -47,6 +49,7 @@ use crate::upstream::floors::Floors;
 use crate::upstream::gathering::Counted;
 use crate::upstream::{Account, Answer, Failure, Lane, LinkId, Upstream, Waiter};
 
+const KEPT_ENTRIES: usize = 8;
 const LOG_IN_WITHIN: Millis = 10_000;
 /// A client that takes none of its replies for this long is closed, as at a follower.
 const READ_REPLIES_WITHIN: Millis = 45_000;
@@ -93,6 +96,8 @@ pub struct Connection {
     clogged_for: Millis,
     /// Until then, its own task serves it.
     unswept_until: Millis,
+    /// Its memory at the end of its last turn.
+    counted_bytes: usize,
 }
 
 impl Connection {
@@ -125,6 +130,7 @@ impl Connection {
             opened_at: upstream.now,
             clogged_for: 0,
             unswept_until: 0,
+            counted_bytes: 0,
         }
     }
 
@@ -147,18 +153,27 @@ impl Connection {
             && self.port.unsent() == 0
     }
 
-    /// Notes that the socket has taken output. Returns whether that may let the connection take more commands.
+    /// Notes that the socket has taken output. Returns whether that may let the connection take more commands, or go on with its reads.
     pub fn note_sent(&mut self) -> bool {
         self.clogged_for = 0;
-        self.intake.is_paused()
+        self.intake.is_paused() || !self.pacing.backlog.is_empty()
     }
 
+    /// Returns by how much the connection's memory has grown since the last call.
+    #[inline]
+    pub fn recount(&mut self) -> usize {
+        let bytes = self.bytes();
+        bytes.saturating_sub(std::mem::replace(&mut self.counted_bytes, bytes))
+    }
+
+    #[inline]
     pub fn bytes(&self) -> usize {
         let block = self.block.as_ref().map_or(0, |block| block.bytes());
         size_of::<Self>()
             + self.port.bytes()
             + self.intake.bytes()
             + self.queue.allocated_bytes()
+            + self.pacing.backlog.capacity() * size_of::<u64>()
             + self.order.bytes()
             + self.own_writes.bytes()
             + self.name.len()
@@ -202,6 +217,7 @@ impl Connection {
 
     /// Fails the commands that are out of time. Returns the reason to close the connection, if there is one.
     pub fn keep_up(&mut self, upstream: &mut Upstream) -> Option<&'static str> {
+        self.excuse_waiting_reads(upstream.now);
         let least_age = if self.is_logging_in() { 0 } else { reads::ASK_ANOTHER_AFTER };
         for (number, age) in self.queue.older_than(least_age, upstream.now) {
             match self.queue.get(number) {
@@ -212,6 +228,7 @@ impl Connection {
             }
         }
         self.keep_up_order(upstream);
+        self.give_way_if_stuck();
         self.send_backlog(upstream);
         // No reply wakes a command that waits to learn a follower's `--max-request`, or that waits behind a stuck write.
         if self.intake.is_paused() {
@@ -222,6 +239,9 @@ impl Connection {
         }
         self.port.shrink();
         self.queue.shrink();
+        self.intake.shrink();
+        shrink(&mut self.pacing.backlog);
+        shrink(&mut self.own_writes.blocked_reads);
         self.clogged_for = if self.port.unsent() > 0 { self.clogged_for + UPKEEP_EVERY } else { 0 };
         if self.is_stranger() && upstream.now > self.opened_at + LOG_IN_WITHIN {
             return Some("no_login");
@@ -310,6 +330,11 @@ pub fn prefetch_for_answers(waiters: &[(&Connection, Waiter)], floors: &Floors) 
         read.parts.get(part).into_iter().for_each(|part| floors.prefetch(part.slot));
         read.prefetch_for_last_answer();
     }
+}
+
+/// Frees what a burst has left behind.
+fn shrink<T>(queue: &mut VecDeque<T>) {
+    queue.shrink_to(KEPT_ENTRIES.max(2 * queue.len()));
 }
 
 /// An error as it is sent, which is the same in both protocols.

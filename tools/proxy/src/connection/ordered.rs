@@ -83,7 +83,7 @@ pub struct Ordered {
 /// What a connection knows of its unanswered [`Ordered`] commands.
 #[derive(Default)]
 pub struct Order {
-    unanswered: usize,
+    pub(super) unanswered: usize,
     bytes: usize,
     /// The link of the last one that was sent.
     link: Option<LinkId>,

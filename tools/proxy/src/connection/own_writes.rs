@@ -37,6 +37,7 @@ struct RecentWrite {
 impl OwnWrites {
     pub fn bytes(&self) -> usize {
         (self.by_slot.capacity() + self.by_shard.capacity()) * size_of::<(ShardId, Version)>()
+            + (2 * self.unanswered.len() + self.blocked_reads.capacity()) * size_of::<u64>()
             + self.recent.capacity() * size_of::<(ShardId, RecentWrite)>()
     }
 

@@ -3,6 +3,8 @@
 //! A follower replies to a link's commands in order, so each of them delays the commands of all other connections. A part stops
 //! counting once it has a ticket: a slow shard must not hold up the items of the others. A deep pipeline that this would make late moves
 //! to its private link, where it delays nobody. It leaves a follower that sits on a read which another then answers.
+//!
+//! Reads take their turns in the order of their replies, and each only while it has [room](super::room).
 
 use std::collections::VecDeque;
 
@@ -10,8 +12,8 @@ use liana_model::Millis;
 
 use super::Connection;
 use super::queue::State;
-use super::read::Part;
-use super::reads::unanswered;
+use super::read::{Part, Read};
+use super::reads::{read_of, unanswered};
 use crate::upstream::{Tried, Upstream, Waiter};
 
 /// The limits on the [weight](super::read::Read::weight) in flight.
@@ -22,11 +24,16 @@ const ANSWER_BYTES: usize = 8 << 20;
 const MAX_PACED_WAIT: Millis = 250;
 /// Larger answers take longer to copy than to wait for, and would fill the memory if they were not paced.
 const SMALL_ITEM_BYTES: usize = 1 << 10;
+/// Until an answer has come, an item is taken to be this large.
+const UNKNOWN_ITEM_BYTES: usize = 8 << 10;
+/// A part that may have a larger answer goes on counting when it has a ticket. A follower gives tickets for large hits too, and
+/// their answers would fill the link.
+const SMALL_PART_BYTES: usize = 256 << 10;
 /// As many as a typical round has.
 const PREFETCHED_PARTS: usize = 8;
 
 pub struct Pacing {
-    /// The numbers of the reads that may have parts left to send.
+    /// The numbers of the reads that may have parts left to send, or a round to begin, in order.
     pub backlog: VecDeque<u64>,
     in_flight: usize,
     limit: usize,
@@ -35,6 +42,8 @@ pub struct Pacing {
     pub shunned: Tried,
     /// A moving average of the size of an item's answer.
     item_bytes: usize,
+    /// That size in the latest answer.
+    latest_item_bytes: usize,
 }
 
 impl Default for Pacing {
@@ -46,19 +55,40 @@ impl Default for Pacing {
             is_outrun: false,
             shunned: Tried::new(),
             item_bytes: 0,
+            latest_item_bytes: UNKNOWN_ITEM_BYTES,
         }
     }
 }
 
 impl Pacing {
+    /// Whether no part counts.
+    pub fn is_idle(&self) -> bool {
+        self.in_flight == 0
+    }
+
     /// Stops counting the part, if it still counts.
     pub fn release(&mut self, part: &mut Part) {
         self.in_flight -= std::mem::take(&mut part.weight_in_flight);
     }
 
+    #[inline]
+    pub fn enqueue(&mut self, number: u64) {
+        if self.backlog.back().is_none_or(|&last| last < number) {
+            self.backlog.push_back(number);
+        } else if let Err(at) = self.backlog.binary_search(&number) {
+            self.backlog.insert(at, number);
+        }
+    }
+
+    /// A follower has had no room for an answer, which was therefore large.
+    pub fn note_full_link(&mut self) {
+        (self.limit, self.latest_item_bytes) = (1, ANSWER_BYTES);
+    }
+
     pub fn note_answer(&mut self, items: usize, bytes: usize) {
         self.limit = (self.limit + 1).min(items * ANSWER_BYTES / bytes).clamp(1, MAX_LIMIT);
-        self.item_bytes = (self.item_bytes * (MAX_LIMIT - 1) + bytes / items.max(1)) / MAX_LIMIT;
+        self.latest_item_bytes = bytes / items.max(1);
+        self.item_bytes = (self.item_bytes * (MAX_LIMIT - 1) + self.latest_item_bytes) / MAX_LIMIT;
     }
 }
 
@@ -77,12 +107,20 @@ impl Connection {
     /// Sends as many parts as the limit allows, in the order of their reads.
     pub(super) fn send_backlog(&mut self, upstream: &mut Upstream) {
         while let Some(&number) = self.pacing.backlog.front() {
-            if let Some(State::Read(read)) = self.queue.get(number)
-                && let Some(at) = (read.sent_parts..read.parts.len()).find(|&at| !read.parts[at].is_answered)
-            {
-                if self.pacing.in_flight >= self.pacing.limit {
+            let read = match self.queue.peek(number) {
+                Some(State::Read(read)) => Some(read),
+                _ => None,
+            };
+            let is_paced = self.pacing.in_flight >= self.pacing.limit;
+            if read.is_some_and(|read| read.round_ended_at.is_some()) {
+                if is_paced || !self.begin_round(number, upstream) {
                     return;
                 }
+            } else if let Some(at) = read.and_then(Read::next_unsent_part) {
+                if is_paced || !self.may_send(number) {
+                    return;
+                }
+                let read = read_of(&mut self.queue, number);
                 if at == 0 {
                     for part in read.parts.iter().take(PREFETCHED_PARTS) {
                         upstream.floors.prefetch(part.slot);
@@ -107,7 +145,9 @@ impl Connection {
 
     /// Learns that a follower will answer later.
     pub fn take_ticket(&mut self, waiter: Waiter, upstream: &mut Upstream) {
-        if let Some((read, at)) = unanswered(&mut self.queue, waiter) {
+        let Some((read, at)) = unanswered(&mut self.queue, waiter) else { return };
+        read.parts[at].has_ticket = true;
+        if read.items_of(at) * self.pacing.latest_item_bytes <= SMALL_PART_BYTES {
             self.pacing.release(&mut read.parts[at]);
             self.send_backlog(upstream);
         }

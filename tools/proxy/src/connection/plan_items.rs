@@ -10,9 +10,11 @@ use liana_protocol::resp::{Code, CommandWriter, Parsed, Protocol, Reply, ReplyRe
 use smallvec::SmallVec;
 
 use super::encoded;
+use crate::budget::WideRound;
 use crate::prefetch::{prefetch, prefetch_addresses};
 
 const TYPICAL_ROUND: usize = 8;
+const KEPT_ITEMS: usize = 64;
 
 pub struct PlanItems {
     plan: Plan,
@@ -26,7 +28,17 @@ pub struct PlanItems {
     /// The most bytes of items and options in one command. A part can be far longer than its plan.
     pub room: usize,
     /// The present round's items, in the order of its reads. Any checks of types come last.
-    items: Vec<(Key, Query)>,
+    items: Vec<Item>,
+    /// The length of its read's text at which the answers there are handed over.
+    pub hand_over_at: usize,
+    pub wide_round: Option<WideRound>,
+}
+
+struct Item {
+    key: Key,
+    query: Query,
+    /// The index of the round's read that begins with this item, if one does.
+    read: Option<u16>,
 }
 
 impl PlanItems {
@@ -51,6 +63,8 @@ impl PlanItems {
             checks_types,
             room,
             items: Vec::with_capacity(TYPICAL_ROUND),
+            hand_over_at: 0,
+            wide_round: None,
         })
     }
 
@@ -66,21 +80,26 @@ impl PlanItems {
 
     /// Begins the first round, and forgets any answers.
     pub fn start(&mut self) {
+        self.wide_round = None;
         self.run.start(&self.plan);
         self.list_items();
         if self.checks_types {
             let lists = (1..=self.type_ends.len()).map(|kind| Key::list(self.plan.first_id(), kind as _));
-            self.items.extend(lists.map(|key| (key, Query::Count)));
+            self.items.extend(lists.map(|key| Item { key, query: Query::Count, read: None }));
         }
     }
 
     /// `READ` has no item for the links to several ids, so such a read becomes one item for each.
     fn list_items(&mut self) {
         self.items.clear();
-        for (key, query) in self.run.reads() {
+        self.items.shrink_to(KEPT_ITEMS);
+        self.items.reserve_exact(Query::ids_asked(self.run.reads().iter().map(|read| &read.1)));
+        for (index, &(key, ref query)) in (0..).zip(self.run.reads()) {
+            let mut read = Some(index);
+            let mut add = |query| self.items.push(Item { key, query, read: read.take() });
             match query {
-                Query::ByIds(ids) => self.items.extend(ids.iter().map(|&id| (*key, Query::by_ids([id])))),
-                query => self.items.push((*key, query.clone())),
+                Query::ByIds(ids) => ids.iter().for_each(|&id| add(Query::by_ids([id]))),
+                query => add(query.clone()),
             }
         }
     }
@@ -90,7 +109,7 @@ impl PlanItems {
     }
 
     pub fn id(&self, item: usize) -> Id {
-        self.items[item].0.id
+        self.items[item].key.id
     }
 
     fn type_name(&self, key: Key) -> &[u8] {
@@ -100,7 +119,7 @@ impl PlanItems {
 
     /// Appends an item's words, and returns how many they are.
     pub fn encode(&self, item: usize, out: &mut Vec<u8>) -> usize {
-        let (key, query) = &self.items[item];
+        let Item { key, query, .. } = &self.items[item];
         let mut words = CommandWriter::without_header(out);
         let (keyword, numbers): (_, &[u64]) = match *query {
             Query::Object => {
@@ -123,43 +142,50 @@ impl PlanItems {
         3 + numbers.len()
     }
 
-    /// Ends the round, given each item's answer. `was_divided` says that some id had more items than fit in one `READ`.
-    /// Returns whether there is another round.
-    pub fn take_answers<'a>(&mut self, answer: impl Fn(usize) -> &'a [u8], was_divided: bool) -> bool {
-        let torn = if was_divided { self.torn_ids(&answer) } else { Vec::new() };
-        let mut next = 0;
-        for index in 0..self.run.reads().len() {
-            let (key, query) = &self.run.reads()[index];
-            let items = next..next + if let Query::ByIds(ids) = query { ids.len() } else { 1 };
-            next = items.end;
-            if torn.contains(&key.id) {
+    /// Takes the answers to all the `items` of one id. `was_divided` says that they were more than fit in one `READ`.
+    pub fn take_answers<'a>(&mut self, items: &[u16], answer: impl Fn(usize) -> &'a [u8], was_divided: bool) {
+        let is_torn = was_divided && self.is_torn(items, &answer);
+        for first in items.iter().copied().map(usize::from) {
+            let Some(index) = self.items[first].read.map(usize::from) else { continue };
+            let count = Query::ids_asked([&self.run.reads()[index].1]);
+            if is_torn {
                 let reason = "the item changed while the proxy read it in several commands; try again";
                 self.run.answer_from_reply(&self.plan, index, &encoded(&Code::Unavailable.because(reason)));
-            } else if items.len() == 1 {
-                self.run.answer_from_reply(&self.plan, index, answer(items.start));
+            } else if count == 1 {
+                self.run.answer_from_reply(&self.plan, index, answer(first));
             } else {
-                self.run.answer_from_reply(&self.plan, index, &joined(items.map(&answer)));
+                self.run.answer_from_reply(&self.plan, index, &joined((first..first + count).map(&answer)));
             }
         }
-        let has_more = self.run.next_round(&self.plan);
-        self.list_items();
-        has_more
     }
 
-    /// The ids of which some object or list was answered in two versions.
+    /// Whether one of the id's items was answered in two versions.
     #[cold]
-    fn torn_ids<'a>(&self, answer: impl Fn(usize) -> &'a [u8]) -> Vec<Id> {
-        let (mut versions, mut torn) = (Map::<(Id, &[u8]), Option<Version>>::default(), Vec::new());
-        for (item, &(key, _)) in self.items.iter().enumerate().filter(|&(item, _)| answer(item)[0] != b'-') {
+    fn is_torn<'a>(&self, items: &[u16], answer: impl Fn(usize) -> &'a [u8]) -> bool {
+        let mut versions = Map::<&[u8], Option<Version>>::default();
+        items.iter().copied().map(usize::from).filter(|&item| answer(item)[0] != b'-').any(|item| {
             let mut reader = ReplyReader::new(answer(item));
             let version = reader.array().and_then(|_| reader.integer()).ok();
-            if *versions.entry((key.id, self.type_name(key))).or_insert(version) != version
-                && !torn.contains(&key.id)
-            {
-                torn.push(key.id);
-            }
+            *versions.entry(self.type_name(self.items[item].key)).or_insert(version) != version
+        })
+    }
+
+    pub fn has_later_steps(&self) -> bool {
+        self.run.has_later_steps(&self.plan)
+    }
+
+    pub fn most_ids_in_next_round(&self) -> usize {
+        self.run.most_ids_in_next_round(&self.plan)
+    }
+
+    /// Ends a round whose answers have all been taken. Returns whether there is another.
+    pub fn next_round(&mut self) -> bool {
+        let has_more = self.run.next_round(&self.plan);
+        self.list_items();
+        if !has_more {
+            self.wide_round = None;
         }
-        torn
+        has_more
     }
 
     pub fn write_reply(&self, out: &mut Vec<u8>) {
@@ -167,7 +193,14 @@ impl PlanItems {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of::<PlanItems>() + self.run.bytes() + self.items.capacity() * size_of::<(Key, Query)>()
+        size_of::<PlanItems>()
+            + self.plan.bytes()
+            + self.run.bytes()
+            + self.items.capacity() * size_of::<Item>()
+    }
+
+    pub fn answer_bytes(&self) -> usize {
+        self.run.answer_bytes()
     }
 }
 
@@ -206,10 +239,13 @@ mod tests {
         let mut items = PlanItems::new(plan, &link_types, false, usize::MAX, Protocol::Resp2);
         items.start();
         let list = b"*3\r\n:1\r\n:2\r\n*2\r\n*3\r\n:3\r\n:9\r\n$0\r\n\r\n*3\r\n:4\r\n:8\r\n$0\r\n\r\n";
-        assert!(items.take_answers(|_| list, false));
+        items.take_answers(&[0], |_| list, false);
+        assert!(items.next_round());
         let [first, second] = versions.map(|version| format!("*3\r\n:{version}\r\n:0\r\n*0\r\n"));
         let answers = [&first, &second, "*2\r\n:7\r\n:0\r\n"];
-        assert!(!items.take_answers(|item| answers[item].as_bytes(), true));
+        items.take_answers(&[2], |item| answers[item].as_bytes(), false);
+        items.take_answers(&[1, 0], |item| answers[item].as_bytes(), true);
+        assert!(!items.next_round());
         let mut reply = Vec::new();
         items.write_reply(&mut reply);
         String::from_utf8(reply).unwrap().replace("\r\n", " ")

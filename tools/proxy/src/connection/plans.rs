@@ -1,17 +1,27 @@
 //! Runs `PLAN`. A plan is a [read](super::reads) whose parts are replaced after each round, so it is routed, gathered, hedged
 //! and retried as any read is, within one deadline.
+//!
+//! A round can take hundreds of times the memory of the answers that lead to it. So it is made only when [its turn](super::pacing) has come.
 
+use liana_model::Millis;
 use liana_plan::Plan;
 use liana_protocol::resp::{Error, ParseError, ReadParser};
 use smallvec::SmallVec;
 
 use super::Connection;
-use super::input::Step;
+use super::input::{MAX_BACKLOG_WAIT_OF_READ, Step};
 use super::plan_items::PlanItems;
-use super::queue::DEADLINE;
+use super::queue::{DEADLINE, State};
 use super::read::Read;
 use super::reads::read_of;
+use super::room::waited_too_long;
+use crate::relay::UPKEEP_EVERY;
 use crate::upstream::Upstream;
+
+/// A round of more ids than this takes over 64 KiB, so it must have room in [the thread's memory](crate::budget) too.
+const WIDE_ROUND: usize = 200;
+/// A plan that has waited less for its round may still be answered in time, however slow its earlier rounds were.
+const LONG_WAIT: Millis = 500;
 
 type TypeNames<'w> = SmallVec<[&'w [u8]; 4]>;
 
@@ -30,7 +40,13 @@ impl Connection {
         match (parse(&words[1..]), self.intake.refusal(true)) {
             (Ok((plan, link_types)), None) if plan.options.is_atomic => {
                 let is_private = !upstream.knows_types(&link_types);
-                self.take_atomic(words, (&plan.options, vec![plan.first_id()]), is_private, upstream)
+                self.take_atomic(
+                    words,
+                    (&plan.options, vec![plan.first_id()]),
+                    plan.most_reads(),
+                    is_private,
+                    upstream,
+                )
             }
             (Ok((plan, link_types)), None) => {
                 let (timeout, checks_types) = (plan.options.timeout, !upstream.knows_types(&link_types));
@@ -50,10 +66,38 @@ impl Connection {
         }
     }
 
-    /// Sends the next round of a read whose parts have all been answered. Returns false if it has none.
-    pub(super) fn continue_plan(&mut self, number: u64, upstream: &mut Upstream) -> bool {
-        if !read_of(&mut self.queue, number).is_plan() || !self.replace_parts(number, Read::advance_plan) {
+    /// For a plan whose parts have all been answered. The caller must then [send the backlog](Connection::send_backlog).
+    pub(super) fn end_round(&mut self, number: u64, upstream: &mut Upstream) {
+        let read = read_of(&mut self.queue, number);
+        read.round_ended_at = Some(upstream.now);
+        let items = read.plan_mut();
+        items.wide_round = None;
+        if !items.has_later_steps() {
+            return self.advance_plan(number, upstream);
+        }
+        self.pacing.enqueue(number);
+    }
+
+    /// Replaces a plan's parts with those of its next round, if there is room for them. Returns whether there was.
+    pub(super) fn begin_round(&mut self, number: u64, upstream: &mut Upstream) -> bool {
+        if !self.may_begin_round(number) {
             return false;
+        }
+        let items = read_of(&mut self.queue, number).plan_mut();
+        if items.most_ids_in_next_round() > WIDE_ROUND {
+            items.wide_round = upstream.memory.admit_wide_round();
+            if items.wide_round.is_none() {
+                return false;
+            }
+        }
+        self.advance_plan(number, upstream);
+        true
+    }
+
+    /// The next round demands the bulk load that the earlier ones did.
+    fn advance_plan(&mut self, number: u64, upstream: &mut Upstream) {
+        if !self.replace_parts(number, upstream, Read::advance_plan) {
+            return self.finish_read(number, None, upstream);
         }
         let age = upstream.now - self.queue.arrived_at(number);
         if age >= DEADLINE {
@@ -61,10 +105,33 @@ impl Connection {
         } else {
             upstream.gathering.note_later_round(&mut self.counted);
             upstream.hedges.note_reads(read_of(&mut self.queue, number).items());
-            // It goes before the reads that came after it, and demands the bulk load that its earlier rounds did.
-            self.pacing.backlog.push_front(number);
-            self.send_backlog(upstream);
         }
-        true
+    }
+
+    /// A plan that waits for its client, or for another plan, must not keep the thread's wide rounds waiting for itself.
+    pub(super) fn give_way_if_stuck(&mut self) {
+        for &number in self.pacing.backlog.iter().filter(|_| self.pacing.is_idle()) {
+            if let Some(State::Read(read)) = self.queue.get(number)
+                && read.is_plan()
+            {
+                read.plan_mut().wide_round = None;
+            }
+        }
+    }
+
+    /// Refuses the whole of a plan that has waited `since` then to begin a round, once too little of its time is left.
+    pub(super) fn shed_plan_if_late(
+        &mut self,
+        number: u64,
+        age: Millis,
+        since: Millis,
+        upstream: &mut Upstream,
+    ) {
+        let waited = upstream.now - since;
+        if waited >= UPKEEP_EVERY
+            && (age >= DEADLINE || (age >= MAX_BACKLOG_WAIT_OF_READ && waited >= LONG_WAIT))
+        {
+            self.finish_read(number, Some(&waited_too_long()), upstream);
+        }
     }
 }

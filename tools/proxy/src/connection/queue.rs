@@ -5,15 +5,15 @@ use std::collections::VecDeque;
 use liana_model::Millis;
 use liana_protocol::resp::InvalidBlock;
 
-use super::encoded;
 use super::login::PendingLogin;
 use super::ordered::Ordered;
 use super::read::Read;
+use super::reads::MAX_WINDOW;
+use super::{KEPT_ENTRIES, encoded, shrink};
 use crate::upstream::code_of;
 
 /// A command that has no answer after this long gets an error. That is after a follower would have given it up.
 pub const DEADLINE: Millis = 4800;
-const KEPT_ENTRIES: usize = 8;
 
 #[allow(
     clippy::large_enum_variant,
@@ -45,7 +45,10 @@ struct Entry {
 impl Entry {
     #[inline]
     fn is_answered(&self) -> bool {
-        matches!(self.state, State::Ready(_) | State::Read(Read { unanswered_parts: 0, .. }))
+        match &self.state {
+            State::Read(read) => read.is_answered(),
+            state => matches!(state, State::Ready(_)),
+        }
     }
 
     /// Whether this is an answered read whose answers come from before that load.
@@ -84,7 +87,7 @@ impl Queue {
     }
 
     pub fn shrink(&mut self) {
-        self.entries.shrink_to(KEPT_ENTRIES.max(2 * self.len()));
+        shrink(&mut self.entries);
     }
 
     /// Like [`release_if_empty`](crate::port::release_if_empty) for a buffer.
@@ -138,10 +141,44 @@ impl Queue {
         self.entries[(number - self.first) as usize].load.is_some()
     }
 
-    /// Notes that a command's state has grown.
-    pub fn charge(&mut self, number: u64, bytes: usize) {
-        self.entries[(number - self.first) as usize].bytes += bytes;
-        self.bytes += bytes;
+    /// Notes what a command's state now takes, and returns by how much that has grown.
+    #[inline]
+    pub fn charge(&mut self, number: u64, bytes: usize) -> usize {
+        let before = std::mem::replace(&mut self.entries[(number - self.first) as usize].bytes, bytes);
+        self.bytes = self.bytes + bytes - before;
+        bytes.saturating_sub(before)
+    }
+
+    /// Frees the spare room of a read that has been answered, if it waits behind more replies than can be on their way.
+    #[inline]
+    pub fn trim_if_far_back(&mut self, number: u64) {
+        if number - self.first > MAX_WINDOW as u64
+            && let Some(State::Read(read)) = self.get(number)
+        {
+            read.trim();
+            let bytes = read.bytes();
+            self.charge(number, bytes);
+        }
+    }
+
+    /// Lets a command's time begin again, unless it has been answered.
+    pub fn renew_deadline(&mut self, number: u64, now: Millis) {
+        if self.peek(number).is_some() {
+            self.entries[(number - self.first) as usize].arrived_at = now;
+        }
+    }
+
+    /// Whether the command is at the front, or belongs to the block that is.
+    pub fn is_in_next_reply(&self, number: u64) -> bool {
+        match self.front() {
+            Some(&State::BlockOfReads { commands, .. }) => number <= self.first + commands as u64,
+            _ => number == self.first,
+        }
+    }
+
+    /// The size of the answers of the read at the front. For a block it is all that the queue holds.
+    pub fn bytes_of_next_reply(&self) -> usize {
+        if let Some(State::Read(read)) = self.front() { read.answer_bytes() } else { self.bytes() }
     }
 
     /// The numbers and ages of the commands that arrived at least that long ago.
@@ -169,7 +206,7 @@ impl Queue {
             match self.front() {
                 Some(_) if self.entries[0].is_outdated_by(self.sent_load) => return self.take_outdated(),
                 Some(State::Ready(reply)) => output.extend_from_slice(reply),
-                Some(State::Read(read)) if read.unanswered_parts == 0 => read.render(output),
+                Some(State::Read(read)) if read.is_answered() => read.render(output),
                 Some(&State::BlockOfReads { commands, ready }) => {
                     if !self.end_block(commands, ready, output) {
                         return Vec::new();

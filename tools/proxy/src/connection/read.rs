@@ -23,6 +23,10 @@ const FEW_ITEMS: usize = 4;
 const ARRAY_HEADER_BYTES: usize = 8;
 /// This much of a command weighs as much as an item.
 const BYTES_PER_WEIGHT: usize = 1 << 10;
+/// A plan's interpreter takes the answers at the end of a round, when it is in the processor's cache, or once they have this size.
+const HAND_OVER_BYTES: usize = 256 << 10;
+/// A plan that has had more parts than this frees them after their round.
+const KEPT_PARTS: usize = 64;
 
 pub struct Read {
     /// The encoded words of the options and of each part, and then the answers as they come.
@@ -62,6 +66,8 @@ pub struct Read {
     /// How often the parts have been replaced. Answers to earlier ones are ignored.
     pub round: u8,
     plan: Option<Box<PlanItems>>,
+    /// Since when a plan has waited to begin its next round.
+    pub round_ended_at: Option<Millis>,
     pub atomic: Option<Box<Atomic>>,
     /// The client's own `LOAD` option or `CLIENT LOAD`, which takes the place of the proxy's.
     pub own_load: Option<u64>,
@@ -78,7 +84,12 @@ pub struct Part {
     /// What it now counts for in its connection's [pacing](super::pacing).
     pub weight_in_flight: usize,
     pub last_sent_at: Millis,
+    pub has_ticket: bool,
+    /// How often a follower has had no room for its answer.
+    pub full_links: u8,
     pub is_answered: bool,
+    /// A plan's interpreter has taken its answers.
+    is_handed_over: bool,
 }
 
 /// Some encoded words in [`Read::text`].
@@ -108,6 +119,10 @@ fn copy_words(words: &[&[u8]], text: &mut Vec<u8>) -> usize {
 impl Part {
     pub fn items(&self) -> usize {
         self.items.len()
+    }
+
+    pub fn is_unsent(&self) -> bool {
+        !self.is_answered && self.tried.is_empty()
     }
 }
 
@@ -186,6 +201,7 @@ impl Read {
             restarts: 0,
             round: 0,
             plan: None,
+            round_ended_at: None,
             atomic: None,
             own_load: freshness.load,
         }
@@ -228,7 +244,10 @@ impl Read {
                     attempts_in_flight: 0,
                     weight_in_flight: 0,
                     last_sent_at: 0,
+                    has_ticket: false,
+                    full_links: 0,
                     is_answered: false,
+                    is_handed_over: false,
                 }),
             }
         }
@@ -236,8 +255,13 @@ impl Read {
         (self.unanswered_parts, self.sent_parts) = (self.parts.len(), 0);
     }
 
-    fn take_items(&mut self, items: Box<PlanItems>) {
+    fn take_items(&mut self, mut items: Box<PlanItems>) {
+        if self.parts.capacity() > KEPT_PARTS || self.text.capacity() > HAND_OVER_BYTES {
+            self.parts = SmallVec::new();
+            self.text = self.slice(&self.options.bytes).to_vec();
+        }
         self.set_parts(items.len(), items.room, |at| items.id(at), |at, text| items.encode(at, text));
+        (items.hand_over_at, self.round_ended_at) = (self.text.len() + HAND_OVER_BYTES, None);
         self.plan = Some(items);
     }
 
@@ -263,11 +287,55 @@ impl Read {
         self.plan.is_some()
     }
 
+    pub fn plan_mut(&mut self) -> &mut PlanItems {
+        self.plan.as_mut().expect("the caller has seen a plan")
+    }
+
+    #[inline]
+    pub fn is_answered(&self) -> bool {
+        self.unanswered_parts == 0 && self.round_ended_at.is_none()
+    }
+
+    #[inline]
+    pub fn next_unsent_part(&self) -> Option<usize> {
+        (self.sent_parts..self.parts.len()).find(|&at| self.parts[at].is_unsent())
+    }
+
+    /// Gives a plan's interpreter the answers of each id that has all of them, and frees those. It keeps little of a `MERGE` or a
+    /// `QUIET` step.
+    fn hand_over_answers(&mut self) {
+        let Read { text, parts, positions, answers, plan: Some(plan), .. } = self else { return };
+        let positions_of = |parts: &[Part]| {
+            &positions[usize::from(parts[0].items.start)..usize::from(parts[parts.len() - 1].items.end)]
+        };
+        let slice = |range: &Range<u32>| &text[range.start as usize..range.end as usize];
+        for parts in parts.chunk_by_mut(|a, b| a.id == b.id) {
+            if !parts[0].is_handed_over && parts.iter().all(|part| part.is_answered) {
+                plan.take_answers(positions_of(parts), |at| slice(&answers[at]), parts.len() > 1);
+                parts.iter_mut().for_each(|part| part.is_handed_over = true);
+            }
+        }
+        if self.unanswered_parts == 0 {
+            return;
+        }
+        let commands = parts.last().map_or(0, |part| part.words.bytes.end as usize);
+        let mut kept = Vec::new();
+        for part in parts.chunks(1).filter(|part| part[0].is_answered && !part[0].is_handed_over) {
+            for &position in positions_of(part) {
+                let (answer, start) = (&mut answers[usize::from(position)], commands + kept.len());
+                kept.extend_from_slice(slice(answer));
+                *answer = start as u32..(commands + kept.len()) as u32;
+            }
+        }
+        text.truncate(commands);
+        text.extend_from_slice(&kept);
+        plan.hand_over_at = text.len() + kept.len() + HAND_OVER_BYTES;
+    }
+
     /// Replaces a plan's answered parts with those of its next round. Returns whether there is one.
     pub fn advance_plan(&mut self) -> bool {
         let mut items = self.plan.take().expect("the caller has seen a plan");
-        let was_divided = self.parts.windows(2).any(|pair| pair[0].id == pair[1].id);
-        let has_more = items.take_answers(|at| self.slice(&self.answers[at]), was_divided);
+        let has_more = items.next_round();
         self.round = self.round.wrapping_add(1);
         self.take_items(items);
         has_more
@@ -297,10 +365,22 @@ impl Read {
         self.positions.len()
     }
 
+    #[inline]
     pub fn bytes(&self) -> usize {
         self.text.capacity()
             + self.parts.capacity() * size_of::<Part>()
+            + self.positions.len() * (size_of::<u16>() + size_of::<Range<u32>>())
             + self.plan.as_ref().map_or(0, |it| it.bytes())
+            + self.atomic.as_ref().map_or(0, |it| it.bytes())
+    }
+
+    pub fn trim(&mut self) {
+        self.text.shrink_to_fit();
+    }
+
+    /// About the size that the reply has so far.
+    pub fn answer_bytes(&self) -> usize {
+        self.text.len() + self.plan.as_ref().map_or(0, |it| it.answer_bytes())
     }
 
     /// The size of the options, which the command of each part repeats.
@@ -308,9 +388,15 @@ impl Read {
         self.options.bytes.len()
     }
 
+    /// The most items that a follower will read for the part.
+    #[inline]
+    pub fn items_of(&self, part: usize) -> usize {
+        self.atomic.as_ref().map_or(self.parts[part].items(), |atomic| atomic.items)
+    }
+
     /// How much a part burdens its link. On a private link, its answers delay no other connection.
     pub fn weight(&self, part: usize) -> usize {
-        let items = if self.is_private || self.is_unpaced { 0 } else { self.parts[part].items() };
+        let items = if self.is_private || self.is_unpaced { 0 } else { self.items_of(part) };
         items + self.option_bytes() / BYTES_PER_WEIGHT
     }
 
@@ -349,6 +435,13 @@ impl Read {
             let start = self.text.len() as u32;
             write(index, &mut self.text);
             self.answers[usize::from(self.positions[usize::from(item)])] = start..self.text.len() as u32;
+        }
+        if self
+            .plan
+            .as_ref()
+            .is_some_and(|it| self.unanswered_parts == 0 || self.text.len() > it.hand_over_at)
+        {
+            self.hand_over_answers();
         }
     }
 

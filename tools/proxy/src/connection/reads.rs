@@ -2,29 +2,28 @@
 
 use liana_client::timeouts::READ_TIMEOUT;
 use liana_model::Millis;
-use liana_protocol::resp::{Code, Error, Reply, ReplyReader};
+use liana_protocol::resp::{Error, Reply, ReplyReader};
 
 use super::input::{MAX_BYTES, Step};
 use super::queue::{DEADLINE, Queue, State};
 use super::read::Read;
+use super::room::waited_too_long;
 use super::{Connection, bulk_loads, encoded, unreachable_follower};
 use crate::upstream::{Answer, LinkId, Tried, Upstream, Waiter, code_of};
 
 /// A follower that gives a ticket and then no answer for this long may be cut off from its leaders. Even a read that crosses
 /// regions seldom takes as long, and that follower's own refusal would come too late to ask another.
 pub const ASK_ANOTHER_AFTER: Millis = READ_TIMEOUT.as_millis() as Millis;
-/// A shared link cannot wait for one client to read. Beyond this much, that client's answers become errors, as at a follower.
-const MAX_REPLY_BYTES: usize = 3 * MAX_BYTES;
 const INITIAL_WINDOW: usize = 64;
-const MAX_WINDOW: usize = 2048;
+pub const MAX_WINDOW: usize = 2048;
 /// Followers must parse each part's copy of a token. Beyond this much, the connection is full.
 const MAX_OPTION_BYTES: usize = 8 << 20;
 
 /// Limits a connection's reads in flight to as many as would fit if all were as large as its recent ones.
 pub struct ReadWindow {
-    in_flight: usize,
+    pub in_flight: usize,
     limit: usize,
-    parts: usize,
+    pub parts: usize,
     option_bytes: usize,
 }
 
@@ -109,23 +108,28 @@ impl Connection {
     }
 
     /// Lets `replace` give a read that has been started other parts.
-    pub(super) fn replace_parts<T>(&mut self, number: u64, replace: impl FnOnce(&mut Read) -> T) -> T {
+    pub(super) fn replace_parts<T>(
+        &mut self,
+        number: u64,
+        upstream: &mut Upstream,
+        replace: impl FnOnce(&mut Read) -> T,
+    ) -> T {
         let read = read_of(&mut self.queue, number);
         read.parts.iter_mut().for_each(|part| self.pacing.release(part));
-        let (parts, bytes) = (read.parts.len(), read.bytes());
+        let parts = read.parts.len();
         let outcome = replace(read);
         self.window.parts = self.window.parts + read.parts.len() - parts;
         self.window.option_bytes =
             self.window.option_bytes + read.parts.len() * read.option_bytes() - parts * read.option_bytes();
-        let growth = read.bytes().saturating_sub(bytes);
-        self.queue.charge(number, growth);
+        let bytes = read.bytes();
+        upstream.memory.note_growth(self.queue.charge(number, bytes));
         outcome
     }
 
     pub(super) fn send_parts(&mut self, number: u64, upstream: &mut Upstream) {
         let read = read_of(&mut self.queue, number);
         read.bulk_load = read.own_load.unwrap_or(upstream.bulk_load.max(self.shown_load));
-        self.pacing.backlog.push_back(number);
+        self.pacing.enqueue(number);
         self.send_backlog(upstream);
     }
 
@@ -161,7 +165,6 @@ impl Connection {
         };
         let read = read_of(&mut self.queue, number);
         upstream.pin_load(id, read.bulk_load);
-        upstream.repeated_bytes += read.option_bytes();
         let (part, link) = (&mut read.parts[at], &mut upstream.links[id]);
         part.tried.push(link.follower as u16);
         part.attempts_in_flight += 1;
@@ -179,7 +182,10 @@ impl Connection {
             part: read.as_array.then_some(at as u16),
             round: read.round,
         };
-        read.encode(at, up_to, upstream.now, link.ask(waiter));
+        let out = link.ask(waiter);
+        let before = out.len();
+        read.encode(at, up_to, upstream.now, out);
+        upstream.memory.note_growth(out.len() - before);
     }
 
     /// Also sends a part to another follower, if its last attempt waits for the `late` one, and the budget allows.
@@ -205,7 +211,6 @@ impl Connection {
         follower: usize,
         upstream: &mut Upstream,
     ) {
-        let held = self.queue.bytes() + self.port.unsent();
         let Some((read, at)) = unanswered(&mut self.queue, answer.waiter) else { return };
         let (number, part) = (answer.waiter.number, &mut read.parts[at]);
         part.attempts_in_flight -= 1;
@@ -215,6 +220,9 @@ impl Connection {
         }
         let (demanded, chooses_load) = (read.bulk_load, read.own_load.is_none());
         if answer.values.iter().any(|value| value[0] == b'-') {
+            if self.postpone_if_link_was_full(answer, at) {
+                return;
+            }
             let other = bulk_loads::named_by(answer);
             if (other < Some(demanded) && self.awaits_better_answer(answer, follower, upstream))
                 || other.is_some_and(|load| chooses_load && self.change_load(number, load, upstream))
@@ -234,9 +242,11 @@ impl Connection {
             return self.finish_read(number, Some(&answer.values[0]), upstream);
         }
         let bytes = answer.values.iter().map(|value| value.len()).sum();
-        self.pacing.note_answer(answer.values.len(), bytes);
-        if held + bytes > MAX_REPLY_BYTES {
-            return self.shed_rest(number, at, upstream);
+        if answer.values.iter().any(|value| value[0] != b'-') {
+            self.pacing.note_answer(read_of(&mut self.queue, number).items_of(at), bytes);
+        }
+        if !self.admit_answer(number, at, bytes, upstream) {
+            return;
         }
         let mut atomic_reply = None;
         if read_of(&mut self.queue, number).atomic.is_some() && answer.values[0][0] != b'-' {
@@ -265,18 +275,6 @@ impl Connection {
                 out.extend_from_slice(value);
             }
         });
-    }
-
-    /// Refuses a part whose answer does not fit, and those that have not been sent, whose answers would only be discarded.
-    #[cold]
-    fn shed_rest(&mut self, number: u64, at: usize, upstream: &mut Upstream) {
-        let reason = "this connection has too many replies unread; read them, or ask for less at a time";
-        let error = encoded(&Code::Overloaded.because(reason));
-        let read = read_of(&mut self.queue, number);
-        let unsent = (read.sent_parts..read.parts.len()).filter(|&at| !read.parts[at].is_answered);
-        for at in Vec::from_iter(unsent.chain([at])) {
-            self.fail_part(number, at, &error, upstream);
-        }
     }
 
     /// For an answer with an error, returns whether another attempt is under way, which this may have started.
@@ -333,12 +331,23 @@ impl Connection {
 
     /// Fails the parts of a read that is out of time, or sends those that have waited long to a second follower too.
     pub(super) fn hurry_read(&mut self, number: u64, age: Millis, upstream: &mut Upstream) {
-        let round = read_of(&mut self.queue, number).round;
+        let read = read_of(&mut self.queue, number);
+        let round = read.round;
+        if let Some(since) = read.round_ended_at {
+            return self.shed_plan_if_late(number, age, since, upstream);
+        }
+        let lacks_room = !self.may_send(number);
         for at in 0..read_of(&mut self.queue, number).parts.len() {
             let waiter = Waiter { connection: self.id, number, part: Some(at as u16), round };
             let Some((read, _)) = unanswered(&mut self.queue, waiter) else { continue };
-            let (part, followers) = (&read.parts[at], &upstream.followers);
-            if age >= DEADLINE {
+            let (part, followers) = (&mut read.parts[at], &upstream.followers);
+            // It may wait for a slow shard, which must not hold up the reads of the others for longer.
+            if part.has_ticket && upstream.now >= part.last_sent_at + ASK_ANOTHER_AFTER {
+                self.pacing.release(part);
+            }
+            if age >= DEADLINE && lacks_room && part.is_unsent() {
+                self.fail_part(number, at, &waited_too_long(), upstream);
+            } else if age >= DEADLINE {
                 self.fail_part(number, at, &unreachable_follower("it has not answered in time"), upstream);
             } else if let (1, Some(&last)) = (part.attempts_in_flight, part.tried.last())
                 && !read.is_private
@@ -354,7 +363,7 @@ impl Connection {
         }
     }
 
-    fn fail_part(&mut self, number: u64, at: usize, error: &[u8], upstream: &mut Upstream) {
+    pub(super) fn fail_part(&mut self, number: u64, at: usize, error: &[u8], upstream: &mut Upstream) {
         self.answer_part(number, at, upstream, |_, out, _| out.extend_from_slice(error));
     }
 
@@ -367,18 +376,19 @@ impl Connection {
         mut write: impl FnMut(usize, &mut Vec<u8>, &mut Upstream),
     ) {
         let read = read_of(&mut self.queue, number);
-        let before = read.bytes();
         self.pacing.release(&mut read.parts[at]);
         read.answer(at, |index, out| write(index, out, upstream));
-        let (growth, is_complete) = (read.bytes() - before, read.unanswered_parts == 0);
-        self.queue.charge(number, growth);
-        if is_complete && !self.continue_plan(number, upstream) {
-            self.finish_read(number, None, upstream);
+        let (bytes, is_complete, is_plan) = (read.bytes(), read.unanswered_parts == 0, read.is_plan());
+        upstream.memory.note_growth(self.queue.charge(number, bytes));
+        match (is_complete, is_plan) {
+            (true, true) => self.end_round(number, upstream),
+            (true, false) => self.finish_read(number, None, upstream),
+            (false, _) => {}
         }
     }
 
     /// Replies with the parts' answers, or else with an `error` for the whole read.
-    fn finish_read(&mut self, number: u64, error: Option<&[u8]>, upstream: &mut Upstream) {
+    pub(super) fn finish_read(&mut self, number: u64, error: Option<&[u8]>, upstream: &mut Upstream) {
         let read = read_of(&mut self.queue, number);
         read.parts.iter_mut().for_each(|part| self.pacing.release(part));
         self.window.parts -= read.parts.len();
@@ -388,6 +398,7 @@ impl Connection {
             self.window.limit = (self.window.limit + 1).min(MAX_BYTES / read.bytes()).clamp(1, MAX_WINDOW);
         }
         if error.is_none() && self.queue.has_load(number) {
+            self.queue.trim_if_far_back(number);
             return self.release_replies(upstream);
         }
         self.finish(number, upstream, |state, out| match (error, state) {

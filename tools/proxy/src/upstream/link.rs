@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use liana_client::timeouts::{RENEW_LEASE_AFTER, SEND_WITHIN};
 use liana_client::{Stopwatch, check_region, info_field};
 use liana_model::{Id, MAX_NUMBER, Millis, ShardId, Version};
-use liana_protocol::resp::{CommandWriter, Parsed, Protocol, ReplyReader, Unreadable};
+use liana_protocol::resp::{CommandWriter, Parsed, PartialReply, Protocol, ReplyReader, Unreadable};
 use slotmap::Key;
 use smallvec::SmallVec;
 
@@ -128,6 +128,8 @@ pub struct Link {
     pub newly_ticketed: Vec<Waiter>,
     /// The first error among the replies to a block's commands.
     block_error: Option<Vec<u8>>,
+    /// The reply at the front of the input, while that is incomplete.
+    partial: Option<PartialReply>,
 }
 
 impl Link {
@@ -158,6 +160,7 @@ impl Link {
             max_request: None,
             newly_ticketed: Vec::new(),
             block_error: None,
+            partial: None,
         };
         let version = if protocol == Protocol::Resp3 { b"3" } else { b"2" };
         let mut hello: Vec<&[u8]> = vec![b"HELLO", version, b"SETNAME", b"liana-proxy"];
@@ -333,12 +336,14 @@ impl Link {
     pub(super) fn shrink(&mut self) {
         self.port.shrink();
         self.write_load.shrink();
+        self.tickets.shrink();
         self.expected.shrink_to(KEPT_REPLIES.max(2 * self.expected.len()));
     }
 
     pub fn bytes(&self) -> usize {
         let held: usize = self.held.iter().map(Vec::capacity).sum();
-        self.port.bytes()
+        size_of::<Link>()
+            + self.port.bytes()
             + held
             + self.tickets.bytes()
             + self.write_load.bytes()
@@ -358,12 +363,18 @@ impl Link {
         }
         loop {
             let mut reader = ReplyReader::new(input);
-            let outcome = match self.take_reply(&mut reader, region) {
+            let end = self.partial.as_mut().map_or(Ok(0), |partial| partial.find_end(input));
+            let outcome = match end.and_then(|_| self.take_reply(&mut reader, region)) {
                 Ok(outcome) => outcome?,
-                Err(Unreadable::Incomplete) => return Ok(None),
+                Err(Unreadable::Incomplete) => {
+                    if !input.is_empty() {
+                        self.partial.get_or_insert_default();
+                    }
+                    return Ok(None);
+                }
                 Err(Unreadable::Malformed) => return Err(Failure::Broken("a reply is malformed".into())),
             };
-            *input = &input[reader.consumed()..];
+            (*input, self.partial) = (&input[reader.consumed()..], None);
             if let Some(answer) = &outcome {
                 if matches!(self.lane, Lane::Writes(_)) {
                     self.write_load.remove(answer.waiter);

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use liana_client::Directory;
-use liana_client::hedging::Budget;
+use liana_client::hedging;
 use liana_model::once::secure_hash;
 use liana_model::{Map, Millis};
 use liana_protocol::resp::{Login, Password, Protocol};
@@ -29,6 +29,7 @@ use self::gathering::Gathering;
 pub use self::link::{Answer, Lane, Link, NEXT_REPLIES, Waiter};
 pub use self::max_request::Fit;
 pub use self::write_load::WriteLoad;
+use crate::budget::Budget;
 use crate::connection::ConnectionId;
 use crate::metrics::Metrics;
 
@@ -80,14 +81,12 @@ pub struct Upstream {
     /// The [bulk load](crate::connection::bulk_loads) that the followers are thought to have.
     pub bulk_load: u64,
     pub link_types: Arc<LinkTypes>,
-    pub hedges: Budget,
+    pub hedges: hedging::Budget,
     pub metrics: Metrics,
     pub gathering: Gathering,
     pub is_ticking: bool,
     pub is_monitoring: bool,
-    pub has_spare_memory: bool,
-    /// The copies of reads' options that have been made since the relay last counted them.
-    pub repeated_bytes: usize,
+    pub memory: Budget,
     shared_links: Map<(AccountDigest, usize, Lane), LinkId>,
     /// How many lanes for writes have ever been used.
     write_lanes: u16,
@@ -116,6 +115,7 @@ impl Upstream {
         password: Option<&str>,
         chores: UnboundedSender<Chore>,
         gathering: Gathering,
+        memory: usize,
         metrics: Metrics,
     ) -> Upstream {
         Upstream {
@@ -125,13 +125,12 @@ impl Upstream {
             floors: Floors::default(),
             bulk_load: 0,
             link_types: Arc::default(),
-            hedges: Budget::default(),
+            hedges: hedging::Budget::default(),
             metrics,
             gathering,
             is_ticking: false,
             is_monitoring: false,
-            has_spare_memory: true,
-            repeated_bytes: 0,
+            memory: Budget::new(memory),
             shared_links: Map::default(),
             write_lanes: 1,
             checks: Map::default(),

@@ -10,6 +10,8 @@ use slotmap::{DefaultKey, SlotMap};
 
 use super::{Answer, Waiter};
 
+const KEPT_ANSWERS: usize = 64;
+
 #[derive(Default)]
 pub struct Tickets {
     /// Each answer, with how many tickets it still has.
@@ -29,7 +31,17 @@ impl Tickets {
     }
 
     pub fn bytes(&self) -> usize {
-        self.value_bytes + self.open.len() * size_of::<Answer>()
+        self.value_bytes
+            + self.partial.capacity() * size_of::<(Answer, usize)>()
+            + self.open.capacity() * size_of::<(u64, (DefaultKey, usize))>()
+    }
+
+    /// Frees what a burst has left behind.
+    pub fn shrink(&mut self) {
+        if self.is_empty() && self.partial.capacity() > KEPT_ANSWERS {
+            self.partial = SlotMap::new();
+        }
+        self.open.shrink_to(KEPT_ANSWERS.max(2 * self.open.len()));
     }
 
     /// Returns the answer if it has no ticket, and otherwise keeps it.
@@ -68,5 +80,5 @@ impl Tickets {
 }
 
 fn bytes_of(answer: &Answer) -> usize {
-    answer.values.iter().map(|value| value.len()).sum()
+    answer.values.iter().map(|value| size_of_val(value) + value.len()).sum()
 }

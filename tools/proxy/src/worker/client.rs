@@ -96,7 +96,8 @@ impl Worker {
             let outcome = Pin::new(&mut handshake).poll(context);
             connection.is_shaking_hands = outcome.is_pending();
             connection.port.sleeper = Some(Sleeper::Task(context.waker().clone()));
-            let growth = connection.port.set_tls_bytes(handshake.get_ref().map_or(0, socket::tls_bytes));
+            connection.port.tls_bytes = handshake.get_ref().map_or(0, socket::tls_bytes);
+            let growth = connection.recount();
             relay.note_growth(growth);
             outcome.map_ok(|stream| ClientSocket::Tls(stream.into()))
         })
@@ -169,7 +170,8 @@ impl Worker {
             if connection.is_finished() {
                 break;
             }
-            let growth = bytes + connection.port.set_tls_bytes(socket.bytes());
+            connection.port.tls_bytes = socket.bytes();
+            let growth = bytes + connection.recount();
             // A socket that has not been asked for input would not wake this task.
             let has_resumed = !is_listening && connection.wants_input();
             let sleeps = !has_news && !has_made_room && !has_resumed && !has_more;

@@ -93,12 +93,13 @@ async fn serve(
         credentials.password.as_deref(),
         chores,
         Gathering::new(*tick),
+        *memory,
         metrics.clone(),
     );
     upstream.link_types = link_types.borrow().clone();
     upstream.now = liana_os::steady();
     let worker = Rc::new(Worker {
-        relay: Relay::new(number, upstream, *memory).into(),
+        relay: Relay::new(number, upstream).into(),
         settings,
         scratch: vec![0; READ_BYTES].into(),
         sweep: Sweep::new(poll).into(),
@@ -180,6 +181,7 @@ impl Worker {
                 if !link.is_gathering && link.port.send(&mut socket, context)? {
                     self.settings.metrics.batches.inc();
                 }
+                let before = link.port.input.len();
                 if !link.port.receive(&mut socket, context, &mut self.scratch.borrow_mut())? {
                     if link.doubt.is_raised()
                         && tick.get_or_insert_with(|| Box::pin(sleep(TICK))).as_mut().poll(context).is_ready()
@@ -194,7 +196,8 @@ impl Worker {
                     return Poll::Pending;
                 }
                 tick = None;
-                relay.take_replies(id);
+                let received = link.port.input.len() - before;
+                relay.take_replies(id, received);
             }
             Poll::Ready(Ok(()))
         })

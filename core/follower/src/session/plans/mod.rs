@@ -25,7 +25,7 @@ mod turn;
 use std::ops::Range;
 
 use liana_health::Waits;
-use liana_plan::Plan;
+use liana_plan::{Plan, Room};
 use liana_protocol::resp::{Code, CommandId, ParseError, ReadParser};
 
 use self::running::RunningPlan;
@@ -177,12 +177,11 @@ impl Session {
         self.plans.has_ready() && self.next_plan(thread).is_some()
     }
 
-    /// A short plan can make thousands of jobs, or megabytes of replies, long after it was taken. So while the connection has
-    /// too many of either, its plans go on one at a time.
+    /// The oldest plan that is ready, if it has [room](Room).
     fn next_plan(&self, thread: &ThreadState) -> Option<ReplyId> {
         let (running, is_oldest) = self.plans.first_ready()?;
-        let has_room = self.plans.reads <= thread.pipeline_limits.pending_replies
-            && self.plans.answer_bytes + self.output.bytes() <= self.size_limits.replies / 3;
+        let room = Room { reads: thread.pipeline_limits.pending_replies, bytes: self.size_limits.replies };
+        let has_room = room.is_ample(self.plans.reads, self.plans.answer_bytes + self.output.bytes());
         (is_oldest || has_room || running.deadline <= thread.now.steady).then_some(running.place)
     }
 
@@ -225,8 +224,8 @@ impl Session {
         summary: Summary,
         trace: &Trace,
     ) {
-        let has_room =
-            self.output.bytes() + self.plans.answer_bytes + reply.len() <= self.size_limits.replies;
+        let room = Room { reads: usize::MAX, bytes: self.size_limits.replies };
+        let has_room = room.takes_answer(self.output.bytes() + self.plans.answer_bytes, reply.len());
         let place = read_id::place_of(id);
         self.plans.reads -= 1;
         self.plans.change(place, |running| {

@@ -1,0 +1,15 @@
+# Large atomic reads stopped a proxy's other clients
+
+**Status: fixed.** An independent test of the limits found both cases.
+
+**How it showed.** Another client's hit waited for 5 to 7 s, or failed, beside one `ATOMIC` plan with a reply of 42 MB, or a pipeline of 64 atomic reads of 20 MB.
+
+**The causes.** A link parsed an incomplete reply from its start after each 64 KiB, which takes a time that grows with the square of the size. And an atomic read weighed as one item, so the pacing put all 64 on the shared link together.
+
+**The fix.** `PartialReply` remembers how far a reply has been checked. An atomic read weighs as its items, and an atomic plan as the most that it can read. If its reply is likely to be large, it keeps that weight for up to a second when it has a ticket.
+
+**Tests.** `the_end_of_a_partial_reply_is_found_without_looking_back`, and `a_client_that_does_not_read_has_few_of_its_large_atomic_reads_sent`, which failed before the fix. Only `large_atomic_plan_freezes_proxy.py` times the whole.
+
+**The cost.** A connection's atomic plans that can read 256 items or more go one at a time, even if they find few.
+
+**What is left.** Such a reply still comes in one piece, and is copied in one turn, so the thread's other clients wait for a time in proportion to its size.

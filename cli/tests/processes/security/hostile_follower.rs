@@ -276,6 +276,7 @@ fn once_the_thief_is_gone_its_links_of_no_type_stop_nothing_and_a_recovery_undoe
         .send(&Message::FurthestSeen { shard, position: ShardPosition { nonce: !real.nonce, ..real } })
         .unwrap();
     eventually("the shard refuses", || cluster.nodes[0].output().contains("the shard refuses"));
+    assert!(cluster.nodes[0].output().contains(r#"reported_by=["a-follower-1"]"#));
     drop(thief);
 
     cluster.nodes[1] = serve(&env, "a-follower-1", "--keys cluster.keys");

@@ -112,6 +112,13 @@ impl Store {
         Ok(())
     }
 
+    /// Must be called before a follower's report is judged, so that the log can name it if the shard then stops.
+    pub fn note_reporter(&mut self, follower: NodeId, shard: ShardId, position: &ShardPosition) {
+        if let Some(replica) = self.replicas.get_mut(&shard) {
+            replica.note_reporter(follower, position);
+        }
+    }
+
     /// Takes a follower's report that it has seen the shard at this position. That may show a loss.
     ///
     /// A read-only store judges the report too, although it cannot save its verdict. If it went on serving, the follower

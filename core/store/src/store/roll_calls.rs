@@ -60,7 +60,10 @@ impl Store {
     /// Judges the positions, which are evidence whichever question they answer.
     pub fn receive_follower_answer(&mut self, answer: &FollowerAnswer, connections: &mut Connections) {
         let shard = answer.asked.question.source;
-        answer.positions.iter().for_each(|&position| self.observe_position(shard, position));
+        for &position in &answer.positions {
+            self.note_reporter(answer.asked.follower, shard, &position);
+            self.observe_position(shard, position);
+        }
         if self.is_writable()
             && let Some(replica) = self.replicas.get_mut(&shard)
             && replica.consensus_mut().note_follower_answer(answer)

@@ -27,16 +27,16 @@ mod replaced;
 mod restart;
 pub mod siblings;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_consensus::Consensus;
 use liana_engine::{Engine, Result};
 use liana_lineage::LossEvidence;
-use liana_model::Millis;
 use liana_model::cluster::LogPosition;
 use liana_model::history::HistoryId;
 use liana_model::history::ShardPosition;
 use liana_model::recovery::CopyNumber;
+use liana_model::{Millis, NodeId};
 
 use crate::copies::{Inventory, Traces};
 use liana_protocol::peer::SeenCursor;
@@ -51,6 +51,8 @@ pub struct Recovery {
     /// The index of the last write that was in the log, and not applied, when the replica was opened.
     last_write_at_start: u64,
     evidence: LossEvidence,
+    /// The followers from which that evidence has come. A stolen key can invent it, so a verdict names them.
+    reporters: BTreeSet<NodeId>,
     /// When the replica learnt that the shard is lost, unless it may have served since.
     stopped_since: Option<Millis>,
     /// Whether it has seen that loss itself, and so can also see it end.

@@ -105,7 +105,7 @@ pub const SNAPSHOT_ORDER_LEASE: Millis = 3000;
 pub const SNAPSHOT_RECEIVER_TIMEOUT: Millis = 10_000;
 /// Unanswered chunks are first sent again after this long. The fence can drop their answers while the connection stays up.
 pub const SNAPSHOT_RESEND_AFTER: Millis = 1500;
-/// How long after a snapshot's last reported progress the primary keeps the log that the receiver will need next.
+/// How long the primary keeps the log for a snapshot's receiver that makes no progress, with the snapshot or with that log.
 pub const KEEP_LOG_AFTER_SNAPSHOT: Millis = 30_000;
 /// A paused transfer keeps the engine from discarding old rows, so both ends give it up after this long.
 pub const SNAPSHOT_RESUME_WITHIN: Millis = 600_000;

@@ -11,10 +11,19 @@ pub struct SnapshotOrders {
     /// The orders that are in force, by receiver.
     pub(super) active: BTreeMap<NodeId, ActiveOrder>,
     pub(super) orders_given: u64,
-    /// How much of its snapshot each receiver has been sent. A receiver stays here until it has caught up from the log.
-    pub(super) bytes_sent: BTreeMap<NodeId, usize>,
-    /// Until this time the log is kept for those receivers.
-    pub(super) keep_log_until: Millis,
+    /// A receiver stays here until it has caught up from the log, or has stopped gaining on it.
+    pub(super) receivers: BTreeMap<NodeId, Receiver>,
+}
+
+/// A member for which the log is kept beyond its limits.
+pub(super) struct Receiver {
+    /// How much of its snapshot it has been sent.
+    pub(super) bytes_sent: usize,
+    /// What had been committed shortly before the last order. A new snapshot from a healthy member has at least that.
+    pub(super) ordered_at_index: u64,
+    /// The fewest entries that it has lacked since the sender's last report.
+    pub(super) least_lag: u64,
+    pub(super) progress_at: Millis,
 }
 
 impl SnapshotOrders {

@@ -28,6 +28,15 @@ const PERIODS_PER_LOG_AGE: u64 = 4;
 /// This stands for no limit, and leaves room for the quarter by which a log may exceed its limits.
 const UNLIMITED_ENTRIES: usize = usize::MAX / 2;
 
+/// What the disk has for one replica's log.
+#[derive(Clone, Copy)]
+pub struct LogSpace {
+    /// The replica's share of the node's limit, in bytes.
+    pub share: usize,
+    /// The disk is not nearly full.
+    pub has_room: bool,
+}
+
 impl Consensus {
     /// Drops the entries that every member has. This is cheap enough for every flush.
     pub fn truncate_replicated_log(&mut self, batch: &mut WriteBatch) {
@@ -41,11 +50,10 @@ impl Consensus {
         self.raft.log_mut().truncate_through(self.replicated, self.node.settings.log_tail_bytes, batch);
     }
 
-    /// Drops entries that a member still lacks, if they exceed the limits. `bytes` is this replica's share of the
-    /// node's limit, and `age` is the shard's own clock.
+    /// Drops entries that a member still lacks, if they exceed the limits. `age` is the shard's own clock.
     pub fn limit_log(
         &mut self,
-        bytes: usize,
+        space: LogSpace,
         age: Millis,
         connections: &Connections,
         batch: &mut WriteBatch,
@@ -54,21 +62,20 @@ impl Consensus {
         if self.standing.diverged {
             return;
         }
-        let limits = self.log_limits(bytes, age, connections, now);
+        let limits = self.log_limits(space, age, connections, now);
         let period = (self.node.settings.log_age / PERIODS_PER_LOG_AGE).max(1);
         let log = self.raft.log_mut();
         log.summarize(self.node.settings.log_summary_entries, age, period, batch);
         log.truncate_to_limits(limits, batch);
     }
 
-    /// A snapshot is of no use unless the log after it is still there when it arrives, however long that takes. But a
-    /// log that has outgrown the snapshot is not worth keeping.
-    fn log_limits(&mut self, bytes: usize, age: Millis, connections: &Connections, now: Now) -> LogLimits {
+    /// A snapshot is of no use unless the log after it is still there when it arrives, however long that takes. The next
+    /// snapshot would be outrun just the same, so only a nearly full disk is a reason to give it up.
+    fn log_limits(&mut self, space: LogSpace, age: Millis, connections: &Connections, now: Now) -> LogLimits {
         let LogSettings { log_entries, log_age, .. } = self.node.settings;
-        match self.largest_snapshot_awaiting_log(now) {
-            Some(snapshot_bytes) => {
-                LogLimits { entries: UNLIMITED_ENTRIES, bytes: bytes + snapshot_bytes, min_age: 0 }
-            }
+        let bytes = space.share;
+        match self.log_bytes_for_receivers(space.has_room, now) {
+            Some(more) => LogLimits { entries: UNLIMITED_ENTRIES, bytes: bytes + more, min_age: 0 },
             None => LogLimits {
                 entries: self.longest_lag(connections).clamp(log_entries, log_entries * CATCH_UP_FACTOR),
                 bytes,

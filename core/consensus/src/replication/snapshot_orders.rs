@@ -7,7 +7,7 @@
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::raft::{SnapshotOrder, SnapshotProgress};
 
-use super::active_orders::ActiveOrder;
+use super::active_orders::{ActiveOrder, Receiver};
 use crate::Consensus;
 use crate::raft::PeerProgress;
 use crate::timeouts::{KEEP_LOG_AFTER_SNAPSHOT, SNAPSHOT_SENDER_TIMEOUT};
@@ -25,6 +25,7 @@ impl Consensus {
             senders.min_by_key(|&node| (self.node.topology.distance(node, to), node != me)).unwrap_or(me);
         let history = self.history();
         let Some(primary) = &mut self.as_primary else { return };
+        let ordered_at_index = primary.earlier_commit_index();
         let snapshots = &mut primary.snapshots;
         snapshots.orders_given += 1;
         let order = SnapshotOrder {
@@ -36,8 +37,9 @@ impl Consensus {
             least_index: self.raft.first_index() - 1,
         };
         snapshots.active.insert(to, ActiveOrder { order, sender, last_heard: now.steady });
-        snapshots.bytes_sent.insert(to, 0);
-        snapshots.keep_log_until = now.steady + KEEP_LOG_AFTER_SNAPSHOT;
+        let receiver =
+            Receiver { bytes_sent: 0, ordered_at_index, least_lag: u64::MAX, progress_at: now.steady };
+        snapshots.receivers.insert(to, receiver);
         tracing::info!(self.shard, to, sender, "ordered a snapshot");
     }
 
@@ -72,11 +74,14 @@ impl Consensus {
             return;
         }
         active.last_heard = now.steady;
-        snapshots.keep_log_until = now.steady + KEEP_LOG_AFTER_SNAPSHOT;
-        match progress {
-            SnapshotProgress::Sent { bytes } => {
-                snapshots.bytes_sent.insert(order.to, (bytes as usize).min(MAX_REPORTED_BYTES));
+        if let Some(receiver) = snapshots.receivers.get_mut(&order.to) {
+            (receiver.least_lag, receiver.progress_at) = (u64::MAX, now.steady);
+            if let SnapshotProgress::Sent { bytes } = progress {
+                receiver.bytes_sent = (bytes as usize).min(MAX_REPORTED_BYTES);
             }
+        }
+        match progress {
+            SnapshotProgress::Sent { .. } => {}
             SnapshotProgress::Unable if from != self.node.id => active.sender = self.node.id,
             SnapshotProgress::Unable | SnapshotProgress::Refused => {
                 snapshots.cancel(order.to);
@@ -89,14 +94,26 @@ impl Consensus {
         }
     }
 
-    /// The size of the largest snapshot whose receiver has yet to catch up from the log. The others are forgotten here.
-    pub(crate) fn largest_snapshot_awaiting_log(&mut self, now: Now) -> Option<usize> {
-        let mut bytes_sent = std::mem::take(&mut self.as_primary.as_mut()?.snapshots.bytes_sent);
-        bytes_sent.retain(|&receiver, _| self.members().has(receiver) && !self.is_caught_up(receiver));
-        let snapshots = &mut self.as_primary.as_mut()?.snapshots;
-        if now.steady < snapshots.keep_log_until {
-            snapshots.bytes_sent = bytes_sent;
-        }
-        snapshots.bytes_sent.values().copied().max()
+    /// How many bytes of log the receivers of snapshots need beyond its limit, if there are any. Those that have caught up, or
+    /// have made no progress for long, are forgotten here.
+    ///
+    /// Each needs all that has been written since its order. A transfer that is resumed began earlier, and that part of
+    /// the log is worth keeping up to the size of what has been sent.
+    pub(crate) fn log_bytes_for_receivers(&mut self, has_room: bool, now: Now) -> Option<usize> {
+        let mut receivers = std::mem::take(&mut self.as_primary.as_mut()?.snapshots.receivers);
+        receivers.retain(|&to, receiver| {
+            let lag = self.raft.last_index().saturating_sub(self.raft.matched(to));
+            if lag < receiver.least_lag {
+                (receiver.least_lag, receiver.progress_at) = (lag, now.steady);
+            }
+            self.members().has(to)
+                && !self.is_caught_up(to)
+                && now.since(receiver.progress_at) < KEEP_LOG_AFTER_SNAPSHOT
+        });
+        let since_order =
+            |it: &Receiver| if has_room { self.raft.log().bytes_from(it.ordered_at_index) } else { 0 };
+        let bytes = receivers.values().map(|receiver| receiver.bytes_sent + since_order(receiver)).max();
+        self.as_primary.as_mut()?.snapshots.receivers = receivers;
+        bytes
     }
 }

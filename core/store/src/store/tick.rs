@@ -1,6 +1,6 @@
 //! What the store does as time passes: it ticks its replicas, renews the shared limits, and tests its disk.
 
-use liana_consensus::replication::retention::fair_share;
+use liana_consensus::replication::retention::{LogSpace, fair_share};
 use liana_consensus::timeouts::{HEARTBEATS_PER_IDLE_SYNC, TICK, TICKS_PER_HEARTBEAT};
 use liana_engine::{Space, keys};
 use liana_model::Now;
@@ -74,9 +74,10 @@ impl Store {
         // shared out.
         let budget = self.settings.log_bytes / self.shards.workers() / 5 * 4;
         let share = fair_share(self.replicas.values().map(Replica::log_bytes).collect(), budget);
+        let space = LogSpace { share, has_room: !self.disk_is_nearly_full() };
         let mut context = Context { now, connections, batch: &mut self.batch, events: &mut self.events };
         for replica in self.replicas.values_mut() {
-            replica.limit_log(share, &mut context);
+            replica.limit_log(space, &mut context);
         }
     }
 

@@ -208,3 +208,35 @@ fn the_rows_of_a_snapshot_that_was_interrupted_and_then_not_needed_are_deleted()
     }
     Ok(())
 }
+
+/// The writes never stop, and take four times the snapshot's rate. In the second case the far leader then needs more than
+/// half a minute to catch up from the log.
+#[test]
+fn one_snapshot_is_enough_although_the_shard_is_written_faster_than_it_is_sent() -> Checked {
+    for slow_reads in [None, Some(17 * MS)] {
+        let mut setup = three_regions();
+        let store = &mut setup.leader.store;
+        (store.log_bytes, store.log_summary_entries) = (8 << 10, 8);
+        (store.append_bytes, store.prefetch_bytes) = (4 << 10, 1 << 10);
+        let latencies = setup.latencies;
+        let mut cluster = far_leader_needs_a_snapshot_in(setup, 0)?;
+        if let Some(read) = slow_reads {
+            cluster.world.set_latencies(FAR.leader, Latencies { read, cached_percent: 0, ..latencies });
+        }
+        let client = cluster.connect(HOME.follower);
+        let ids = Vec::from_iter(cluster.ids_on(SHARD).take(100));
+        let mut first_chunks = 0;
+        for (round, &id) in ids.iter().cycle().take(6000).enumerate() {
+            let write = cluster.model.registry.register(put(id, format!("{round:<500}.")), false).unwrap();
+            cluster.send_write(client, write, None);
+            cluster.run_for(25 * MS)?;
+            first_chunks += chunks(&mut cluster).iter().filter(|chunk| chunk.1 == 0).count();
+        }
+        assert_eq!((first_chunks, cluster.health(FAR.leader, SHARD)), (1, Some(Health::Current)));
+        cluster.run_for(5 * SECOND)?;
+        let log = cluster.world.store(HOME.leader).unwrap().replica(SHARD).unwrap().log_span();
+        assert!(log.count() < 100);
+        cluster.audit()?;
+    }
+    Ok(())
+}

@@ -143,6 +143,27 @@ fn a_feed_grows_beyond_256_mib_on_a_disk_with_room_and_a_restart_trims_none_of_i
     eventually("the metric shows the share", || scrape(&http, "liana_feed_allowance_bytes") > 300 << 20);
 }
 
+/// A story shows that a feed keeps to the allowance of a leader that is away.
+#[test]
+fn the_feed_allowance_of_a_leader_that_is_away_outlasts_a_restart_of_the_others() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 0, "--followers 1");
+    let file = dev.data_folder("a-leader-1").join("feed-allowances");
+    // A checksum of eight bytes is followed by the number of leaders.
+    let leaders = || std::fs::read(&file).ok()?.get(8).copied();
+    eventually("both of the other leaders have reported", || leaders() == Some(2));
+
+    dev.fault("kill c");
+    dev.fault("kill a");
+    dev.fault("start a");
+    dev.client("a").write_with_retries("OBJ.PUT 7 user data");
+    let http = dev.node("a-leader-1").http.clone();
+    eventually("the leader has measured its disk", || scrape(&http, "liana_feed_allowance_bytes") > 0);
+    // The file follows the store's memory at each measurement, which comes every five seconds.
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    assert_eq!(leaders(), Some(2));
+}
+
 #[test]
 fn a_command_of_redis_that_liana_lacks_is_answered_with_an_alternative() {
     let env = TestEnv::new();

@@ -72,7 +72,7 @@ pub use replica::Replica;
 pub use replica::recovery::cursors::CursorVerdict;
 pub use replica::snapshot::chunk_read::{ChunkRead, ChunkReadResult};
 pub use replica::snapshot::chunk_write::{ChunkWrite, ChunkWriteResult};
-pub use replica::writes::feed_allowance::FeedSpace;
+pub use replica::writes::feed_allowance::{FeedAllowances, FeedSpace};
 pub use replica::writes::load_steps::{StepBuild, StepBuildResult};
 pub use settings::{Settings, StartMode};
 pub use store::operator::OperatorResult;

@@ -15,7 +15,7 @@ use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::{Connections, Message};
 
 use super::Store;
-use crate::TICK;
+use crate::{FeedAllowances, TICK};
 
 /// Another shard's voter counts as unreachable if it has not connected within this many ticks.
 const DIAL_TICKS: u64 = 3000 / TICK;
@@ -54,6 +54,13 @@ impl Store {
     pub fn receive_feed_allowance(&mut self, from: NodeId, bytes: u64) {
         fail::fail_point!("feed-outgrows-members-disk", |_| ());
         self.disk_space.feed_allowances.insert(from, bytes);
+    }
+
+    /// The other leaders' last allowances, which the node must keep through a restart.
+    pub fn peers_feed_allowances(&self) -> FeedAllowances {
+        let mut allowances = self.disk_space.feed_allowances.clone();
+        allowances.remove(&self.node.id);
+        allowances
     }
 
     fn announce_feed_allowance(&self, peer: NodeId, connections: &mut Connections) {

@@ -304,6 +304,7 @@ fn check_has_no_foreign_files(path: &Path) -> Result<()> {
             STORE,
             NEXT_STORE,
             erased_through::FILE,
+            super::allowance_file::FILE,
             super::evidence_file::FILE,
             CONFIG,
             NEW_CONFIG,

@@ -8,6 +8,7 @@
 //!   token-keys-1, token-keys-2          the secret keys that sign session tokens        token_keys
 //!   reserve                             empty space, given up when the disk is full     space
 //!   compacted                           when the last full compaction began             erased_through
+//!   feed-allowances                     the room that other leaders have for feeds      allowance_file
 //!   evidence                            a read-only leader's evidence of a loss         evidence_file
 //!   store/                              RocksDB, with all of a leader's replicas        rocks
 //!   store.next/                         a repaired store, just before it is swapped in  rocks::recovery
@@ -19,6 +20,7 @@
 //! A follower has only the identity and the cluster config, and leaves its [`CacheFiles`] elsewhere. A leader's workers must not wait for the disk:
 //! they write through a [`WriteQueue`], and their reads run in the [`ReaderPool`].
 
+mod allowance_file;
 mod bad_sectors;
 mod cache_files;
 mod config_record;
@@ -41,6 +43,7 @@ mod synced_position;
 mod token_keys;
 mod write_queue;
 
+pub use allowance_file::AllowanceFile;
 pub use cache_files::CacheFiles;
 pub use config_record::{ConfigRecord, read_cluster_file};
 pub use data_folder::DataFolder;

@@ -22,7 +22,8 @@ use super::worker_set::WorkerSet;
 use crate::clock;
 use crate::context::NodeContext;
 use crate::disk::{
-    DataFolder, DiskUsage, EvidenceFile, ProofFile, RocksEngine, Scrub, TokenKeyFiles, reader_count,
+    AllowanceFile, DataFolder, DiskUsage, EvidenceFile, ProofFile, RocksEngine, Scrub, TokenKeyFiles,
+    reader_count,
 };
 use crate::memory::{self, LeaderBudget};
 use crate::net::{Beat, Mesh};
@@ -70,6 +71,8 @@ pub fn run(
     let (node, inboxes) = LeaderNode::open(context, rocks, &assignment, settings, &poll)?;
     let evidence = EvidenceFile::open(folder.path()).map_err(|error| DiskError::Failed(error.to_string()))?;
     node.leaders.iter().try_for_each(|leader| leader.lock().restore_evidence(evidence.evidence()))?;
+    let allowances = AllowanceFile::open(folder.path());
+    node.leaders.iter().for_each(|leader| leader.lock().restore_feed_allowances(allowances.allowances()));
     let mesh = Mesh::new(context, poll.registry(), listeners)?;
     let key_files = TokenKeyFiles::load(folder.path(), &node.token_keys)
         .map_err(|error| DiskError::Failed(error.to_string()))?;

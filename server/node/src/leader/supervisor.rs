@@ -17,7 +17,7 @@ use super::disk_queues::{DiskSenders, MaintenanceTask};
 use super::shared::{Failure, LeaderNode};
 use super::version_lead::VersionLead;
 use crate::clock::{self, Ticker};
-use crate::disk::{DataFolder, EvidenceFile, SpaceMonitor, TokenKeyFiles, spare_copies};
+use crate::disk::{AllowanceFile, DataFolder, EvidenceFile, SpaceMonitor, TokenKeyFiles, spare_copies};
 use crate::metrics::REPORT_INTERVAL;
 
 /// How often a read-only leader tests whether its disk accepts writes again.
@@ -32,6 +32,7 @@ pub struct Supervisor<'a> {
     evidence: EvidenceFile,
     disk: DiskSenders,
     space: SpaceMonitor,
+    allowances: AllowanceFile,
     is_stopping: bool,
     report_ticker: Ticker,
     measure_ticker: Ticker,
@@ -55,6 +56,7 @@ impl<'a> Supervisor<'a> {
             evidence,
             disk,
             space: SpaceMonitor::new(folder.path()),
+            allowances: AllowanceFile::open(folder.path()),
             is_stopping: false,
             report_ticker: Ticker::new(REPORT_INTERVAL),
             measure_ticker: Ticker::new(MEASURE_INTERVAL),
@@ -110,7 +112,7 @@ impl<'a> Supervisor<'a> {
         }
     }
 
-    fn share_among_feeds(&self, space: FeedSpace) {
+    fn share_among_feeds(&mut self, space: FeedSpace) {
         let leaders = self.node.leaders.iter();
         let feeds = leaders
             .clone()
@@ -118,6 +120,9 @@ impl<'a> Supervisor<'a> {
         let allowance = space.allowance(feeds);
         self.node.context.metrics.disk.feed_allowance.set(allowance as i64);
         leaders.for_each(|leader| leader.lock().set_feed_allowance(allowance));
+        // A disk that fails is tried again at the next call.
+        let of_peers = self.node.leaders[0].lock().store().peers_feed_allowances();
+        _ = self.allowances.save(of_peers);
     }
 
     /// Keeps what a read-only store knows of a loss in a file, until a store that can write has judged it. A disk that fails

@@ -4,8 +4,9 @@
 //! would wait in the shard's log until their deadlines, and end in `UNKNOWN`. Here they can still be refused.
 //!
 //! About one write in a tick is a *sample*. A shard applies its writes in order, so a sample has passed the shard's queue as soon as it
-//! or any later write is answered. A write that waits for a lock or for another shard therefore does not look like a queue. If the
-//! sample does not pass in time, the window shrinks towards what the shard did answer. `journal/flooded-shards.md` has the trials.
+//! or any later write is answered. A write that waits for a lock or for another shard therefore does not look like a queue. While a
+//! sample is overdue, writes wait, since they would only lengthen the queue. If it stays so, the window shrinks towards what the shard
+//! did answer. `journal/flooded-shards.md` has the trials.
 
 use std::collections::VecDeque;
 
@@ -15,16 +16,23 @@ use liana_protocol::peer::Primary;
 use crate::timeouts::{TICK, TIME_TO_COMMIT};
 
 /// The wait in a shard's queue that a window aims for, beyond a write's round trips.
-const QUEUE_TIME: Millis = 1000;
-/// Only a sample that is this much later makes a window, or shrinks one. If a window shrank sooner than it is made, it would
-/// starve beside the followers and shards that share its leader's delays, and have none.
-const LEEWAY: Millis = TIME_TO_COMMIT - QUEUE_TIME;
+const QUEUE_TIME: Millis = 800;
+/// Only a sample that is this much later makes a window. With a shorter queue, no write is in danger.
+const LEEWAY_FOR_NEW_WINDOW: Millis = TIME_TO_COMMIT - QUEUE_TIME;
+/// A sample that is this much later shrinks the window without waiting for its answer.
+const LEEWAY: Millis = 300;
 /// The window never shrinks below this. It is small because every follower has one.
 const MIN_WRITES: usize = 64;
+/// An overdue sample holds nothing back while fewer writes than this are in flight, since slow commits then explain it.
+const FEW_WRITES: usize = 16;
 /// One quick sample multiplies the window by at most this.
 const MAX_GROWTH: usize = 4;
-/// This many writes may go on each tick even if the window is full, since it may be full of writes that wait for something else.
+/// This many writes may go together even if the window is full, since it may be full of writes that wait for something else.
 const WRITES_BEYOND_WINDOW: usize = 2;
+/// Unless those pass the queue, the next go only this much later. Many followers' would otherwise keep a shard behind for ever.
+const BEYOND_WINDOW_INTERVAL: Millis = 500;
+/// While writes are held back, one is sent only with this much time left, for its own shard's queue and then its inverse's.
+const TIME_FOR_TWO_QUEUES: Millis = 2400;
 /// The window is lifted once it has not been full for this long.
 const LIFTED_AFTER: Millis = 1000;
 
@@ -37,6 +45,8 @@ pub struct ShardWindow {
     needed_at: Millis,
     has_held_back: bool,
     sent_in_tick: usize,
+    /// When writes last went although there was no room.
+    exceeded_at: Option<Millis>,
     /// How many writes have passed the queue.
     passed: usize,
     /// Oldest first. Each ends within its time allowed, which bounds them.
@@ -61,11 +71,15 @@ impl ShardWindow {
         if now > self.needed_at + LIFTED_AFTER {
             (self.size, self.has_held_back) = (None, false);
         }
-        if self.size.is_none_or(|size| in_flight < size) {
+        let is_overdue = self.samples.front().is_some_and(|it| it.is_overdue(0, now));
+        if self.size.is_none_or(|size| in_flight < size) && (!is_overdue || in_flight < FEW_WRITES) {
             return true;
         }
         self.note_held_back(now);
-        self.sent_in_tick < WRITES_BEYOND_WINDOW
+        if self.samples.is_empty() || self.exceeded_at.is_none_or(|at| now >= at + BEYOND_WINDOW_INTERVAL) {
+            self.exceeded_at = Some(now);
+        }
+        self.exceeded_at == Some(now) && self.sent_in_tick < WRITES_BEYOND_WINDOW
     }
 
     pub fn note_held_back(&mut self, now: Millis) {
@@ -79,7 +93,7 @@ impl ShardWindow {
 
     /// Whether a write must be refused, because the shard is overloaded, and both the write and its inverse may wait in a queue.
     pub fn is_too_late(&self, deadline: Millis, now: Millis) -> bool {
-        self.has_held_back && deadline < now + TIME_TO_COMMIT + QUEUE_TIME
+        self.has_held_back && deadline < now + TIME_FOR_TWO_QUEUES
     }
 
     /// `in_flight` includes the write.
@@ -105,7 +119,8 @@ impl ShardWindow {
         self.passed += 1;
         while let Some(sample) = pop_if(&mut self.samples, |sample| sample.request <= request) {
             let fitting = sample.scaled(sample.in_flight, now).min(MAX_GROWTH * sample.in_flight);
-            self.size = self.size.map(|size| size.max(fitting));
+            let resize = if sample.is_overdue(0, now) { usize::min } else { usize::max };
+            self.size = self.size.map(|size| resize(size, fitting).max(MIN_WRITES));
         }
     }
 
@@ -114,7 +129,8 @@ impl ShardWindow {
         if self.size.is_some_and(|size| in_flight >= size) {
             self.needed_at = now;
         }
-        while let Some(sample) = pop_if(&mut self.samples, |it| now > it.sent_at + it.time_allowed + LEEWAY) {
+        let leeway = if self.size.is_some() { LEEWAY } else { LEEWAY_FOR_NEW_WINDOW };
+        while let Some(sample) = pop_if(&mut self.samples, |it| it.is_overdue(leeway, now)) {
             // Nothing passes during a stall, which says little of the rate after it.
             let fitting = sample.scaled(self.passed - sample.passed, now).max(sample.in_flight / 2);
             // One follower's writes may pass in a burst, which is no reason to raise its window.
@@ -125,6 +141,10 @@ impl ShardWindow {
 }
 
 impl Sample {
+    fn is_overdue(&self, leeway: Millis, now: Millis) -> bool {
+        now > self.sent_at + self.time_allowed + leeway
+    }
+
     /// How many writes would pass in the time allowed, if this many have passed by now.
     fn scaled(&self, writes: usize, now: Millis) -> usize {
         writes * self.time_allowed as usize / now.saturating_sub(self.sent_at).max(1) as usize
@@ -190,10 +210,7 @@ mod tests {
             let mut flood = Flood::new(followers, round_trip);
             flood.run(15, per_ms);
             let (rate, longest) = flood.run(20, per_ms);
-            assert!(
-                rate >= 980 * per_ms && longest < TIME_TO_COMMIT + QUEUE_TIME,
-                "{followers}: {rate}, {longest} ms"
-            );
+            assert!(rate >= 980 * per_ms && longest < TIME_TO_COMMIT, "{followers}: {rate}, {longest} ms");
         }
     }
 

@@ -150,3 +150,59 @@ fn a_shard_that_cannot_keep_up_has_its_excess_writes_refused_and_none_times_out(
     assert!(replies[&None] > 8000, "{replies:?}");
     cluster.audit()
 }
+
+/// Offers two shards 1,000 links a second for 20 s, each of which waits in its own shard's queue, and then in the other's.
+/// A read of the disk takes `read` ms. Returns how many replies had each code.
+fn flood_of_links(read: u64, followers: usize) -> Checked<BTreeMap<Option<String>, usize>> {
+    let mut setup = three_regions();
+    setup.leader.store.prefetch_bytes = 64 << 10;
+    let (mut cluster, _) = start_cluster(setup.clone())?;
+    for region in [HOME, NEAR, FAR] {
+        let latencies = Latencies { read: read * MS, cached_percent: 0, ..setup.latencies };
+        cluster.world.set_latencies(region.leader, latencies);
+    }
+    cluster.clients.allow_failures();
+    let pairs = Vec::from_iter(cluster.ids_on(SHARD).zip(cluster.ids_on(SHARD + 1)).take(20_000));
+    let mut commands = Vec::new();
+    for (pairs, region) in pairs.chunks(100).zip([HOME, NEAR, FAR][..followers].iter().cycle()) {
+        let client = cluster.connect(region.follower);
+        for (number, &(a, b)) in pairs.iter().enumerate() {
+            let (id1, id2) = if number % 2 == 0 { (a, b) } else { (b, a) };
+            let edit = LinkEdit::Add { time: Some(1), data: id1.to_string().into() };
+            let link = Operation::Link { id1, kind: FRIEND, id2, edit };
+            let write = cluster.model.registry.register(link, false).expect("the write is new");
+            let command = cluster.send_write(client, write, None);
+            commands.push(cluster.keep_reply(command));
+        }
+        cluster.run_for(100 * MS)?;
+    }
+
+    let mut replies = BTreeMap::<_, usize>::new();
+    for command in commands {
+        *replies.entry(cluster.reply(command)?.code().map(String::from)).or_default() += 1;
+    }
+    Ok(replies)
+}
+
+#[test]
+fn no_link_between_two_shards_that_cannot_keep_up_times_out() -> Checked {
+    for read in [150, 200] {
+        let replies = flood_of_links(read, 1)?;
+        assert_eq!(Vec::from_iter(replies.keys().map(Option::as_deref)), [None, Some("OVERLOADED")]);
+        assert!(replies[&None] > 8000, "{replies:?}");
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn nor_does_one_if_several_followers_send_them() -> Checked {
+    for read in (90..250).step_by(5) {
+        let replies = flood_of_links(read, 3)?;
+        assert!(
+            !replies.contains_key(&Some("UNKNOWN".into())),
+            "the defect, with reads of {read} ms: {replies:?}"
+        );
+    }
+    Ok(())
+}

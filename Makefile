@@ -10,10 +10,11 @@ SLOW_TESTS += no_miss_leaves_its_region_or_waits no_miss_waits_while_each_leader
 SLOW_TESTS += all_of_its_many_local_replicas_lag none_of_its_many_shards_has_a_primary a_thousand_nodes_in_zones one_leader_grows_to_five_regions
 SLOW_TESTS += expiries::a_burst_of the_cluster_ends_a_load_whose_tool_has_gone
 SLOW_TESTS += a_correct_server_passes_every_workload record::connection::tests:: backup::bucket::
-SLOW_TESTS += disk::rocks::tests::segments::
+SLOW_TESTS += disk::rocks::tests::segments:: a_pass_beside_a_trickle no_link_between_two_shards one_snapshot_is_enough
 
 # These tests mount file systems, and fail without root. Outside CI, another user's run leaves them out, and says so.
 ROOT_TESTS := across_machines a_real_file_system_that_fills_up deletes_make_room_on_a_disk a_compaction_that_has_run_out_of_space
+ROOT_TESTS += a_compaction_leaves_the_last deletes_free_space_although deleting_a_quarter_frees_it a_store_whose_buffers_have_grown_takes
 LEFT_OUT := $(if $(or $(CI),$(filter 0,$(shell id -u))),,$(ROOT_TESTS))
 
 export PATH := $(PATH):$(HOME)/.cargo/bin

@@ -36,7 +36,7 @@ Those ten seconds were the backup's read views, which keep deleted rows alive, a
 
 ## What is left
 
-Disks of 8 GiB and more keep RocksDB's usual settings, and we filled only that one. Their headroom is an estimate of the largest compaction. A compaction that does not fit fails and is tried again. Its partial output
+This was true until [a later fix](bugs/deletes-free-nothing-on-full-disk.md). Disks of 8 GiB and more keep RocksDB's usual settings, and we filled only that one. Their headroom is an estimate of the largest compaction. A compaction that does not fit fails and is tried again. Its partial output
 fills the disk for a second, so a delete that arrives then can make the leader reopen its store.
 
 ## A disk that stayed full

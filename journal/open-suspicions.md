@@ -17,7 +17,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - Leaders that a recovery gave up can [stop the recovered side](bugs/leftovers-stop-recovered-cluster.md) if the catalog was not recovered, and once made its shards lost.
 - While rebooted voters wait for a paused leader or a dead follower, [cached reads are refused](bugs/cached-reads-refused-while-voters-await-dead-leader.md) for up to 20 s.
 - [The bound on a leader's memory for blocks](bounded-blocks.md) has gaps, and one block of caps can still stall a worker for about a second. A backup holds all of a cut's late writes in memory.
-- On busy cores, [some floods of writes](flooded-shards.md#the-wait-to-aim-for) stopped for a whole second, and thousands ended in `UNKNOWN`. [The long run of a deep store](sizing-the-store.md) stalled, since its compactions have the lowest priority.
 - In the check's run of an hour, 16 writes failed 5 to 6 s after a cut of 330 s had healed. It was not traced.
 - While 15 nodes were rolled and their regions' copies changed, about 1% of renders and 0.4% of writes failed. It was not traced.
 - A paused `liana backup` in `tools_under_faults` once died with no output. It did not recur in 16 runs.
@@ -45,7 +44,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - Reads were once [shed for 39 s](bugs/long-shedding-on-slow-disks.md) on a shared, slow disk. Three attempts did not reproduce that.
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
 - In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. Nor did it in twelve runs at a11d24e7 and later, of which seven kept filling the disk and four kept pausing leaders. Nor did it in twelve more, or under [random errors of the file system's calls](storage-assumptions.md#two-experiments). The script now prints the logs if it does.
-- With `--raft-log-size 1KiB` and a slow `--snapshot-rate`, one replica was once sent nine snapshots in a row. Beyond that limit, the log is kept only up to the bytes of the snapshot that have been sent, so writes that outrun a transfer may void it.
 - In [the fleet's trial](fleet-trial.md#the-whole-trial) on an idle machine, 4% of the changes took over a second to reach `liana verify`, and up to 6 s. The delays came during the leaders' upgrade, and their cause is untraced.
 
 ## On starved hosts in five regions

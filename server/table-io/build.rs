@@ -3,7 +3,7 @@
 
 use std::env::var;
 
-const SOURCES: [&str; 9] = [
+const SOURCES: [&str; 10] = [
     "src/compression.cc",
     "src/segments.cc",
     "src/database_options.cc",
@@ -13,6 +13,7 @@ const SOURCES: [&str; 9] = [
     "src/compaction_errors.cc",
     "src/super_version.cc",
     "src/gaps.cc",
+    "src/levels.cc",
 ];
 /// What librocksdb-sys defines on Linux. The layout of RocksDB's internal classes depends on these.
 const DEFINITIONS: [&str; 10] = [

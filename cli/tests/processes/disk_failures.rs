@@ -11,7 +11,7 @@ use rustix::process::Signal;
 
 use crate::harness::{
     Client, DevCluster, RecordedWrites, TestEnv, break_disk, eventually, incompressible, lose_unsynced,
-    quarantine_folders, record_syncs, repair_disk, wait_for,
+    quarantine_folders, record_syncs, repair_disk, scrape, wait_for,
 };
 
 /// Writes until five refusals have named the disk as their reason. No write may be acknowledged meanwhile.
@@ -308,6 +308,69 @@ fn deletes_make_room_on_a_disk_that_writes_have_filled_under_grown_buffers() {
     let log =
         a_backup_and_deletes_work_on_a_full_disk("size=256m", "--memory 32MiB --store-scale 1024", false);
     assert!(log.contains("resized the write buffers growth=2"), "{log}");
+}
+
+/// The store is a scale model, whose buffers grow from 32 MiB of tables and shrink at 32 MiB of free space.
+#[test]
+fn a_store_whose_buffers_have_grown_takes_deletes_and_heals_when_another_program_fills_its_disk() {
+    let env = TestEnv::new();
+    let volume = Volume(env.path("volume"));
+    fs::create_dir(&volume.0).unwrap();
+    volume.mount("size=256m");
+    let model = format!("serve --data volume/data --port {} --memory 32MiB --store-scale 1024", env.port);
+    let mut server = env.spawn(&model).await_ready();
+    let mut db = Client::connect(&env.address());
+    let put = |id: u64| format!("OBJ.PUT {id} item {}", incompressible((0..4096).map(|n| id * 4096 + n)));
+    let http = db.http_addresses("leader").remove(0);
+    let mut last_id = 0;
+    while !server.output().contains("resized the write buffers growth=2") {
+        if scrape(&http, "liana_store_bytes") - scrape(&http, "liana_feed_table_bytes") < 36 << 20 {
+            last_id += 1;
+            db.write_with_retries(&put(last_id));
+        }
+    }
+
+    assert!(fs::write(volume.0.join("filler"), vec![1; 256 << 20]).is_err());
+    eventually("the buffers shrink", || {
+        volume.fill_again();
+        server.output().contains("resized the write buffers growth=1")
+    });
+    (2..=last_id / 2).for_each(|id| _ = db.write_with_retries(&format!("OBJ.DEL {id}")));
+    fs::remove_file(volume.0.join("filler")).unwrap();
+    db.write_with_retries(&put(0));
+
+    server.stop(Signal::KILL);
+    let _server = env.spawn(&model).await_ready();
+    let mut db = Client::connect(&env.address());
+    assert!((last_id / 2 + 1..=last_id).chain([0, 1]).all(|id| put(id).ends_with(&db.data(id).unwrap())));
+    assert!((2..=last_id / 2).all(|id| db.data(id).is_none()));
+}
+
+/// A scale model of a disk of 8 GiB, the smallest that gets the usual buffers. Two levels of those would not fit its headroom.
+#[test]
+fn deleting_a_quarter_frees_it_on_a_disk_that_is_small_for_its_buffers_and_that_disk_never_fills() {
+    let env = TestEnv::new();
+    let volume = Volume(env.path("volume"));
+    fs::create_dir(&volume.0).unwrap();
+    volume.mount("size=256m");
+    let model = format!("serve --data volume/data --port {} --memory 192MiB --store-scale 32", env.port);
+    let server = env.spawn(&format!("{model} --feed-size 0")).await_ready();
+    let mut db = Client::connect(&env.address());
+    let put = |id: u64| format!("OBJ.PUT {id} item {}", incompressible((0..4096).map(|n| id * 4096 + n)));
+    let http = db.http_addresses("leader").remove(0);
+    let mut last_id = 0;
+    eventually("the objects fill the disk", || {
+        while db.try_call::<redis::Value>(&put(last_id + 1)).is_ok() {
+            last_id += 1;
+        }
+        scrape(&http, "liana_store_bytes") > 172 << 20
+    });
+
+    (1..=last_id).filter(|id| id % 13 < 3).for_each(|id| _ = db.write_with_retries(&format!("OBJ.DEL {id}")));
+    // The disk is nearly full at 192 MiB, so these fit only in the place of the deleted ones.
+    (1..=last_id / 6).for_each(|n| _ = db.write_with_retries(&put(last_id + n)));
+    assert!((1..=last_id).step_by(7).all(|id| db.data(id).is_none() == (id % 13 < 3)));
+    assert!(!server.output().contains("the disk failed"), "{}", server.output());
 }
 
 #[test]

@@ -1,7 +1,8 @@
-// A RocksDB FileSystem that hands every read of a table file to Rust, pads the write-ahead log, and keeps every file
-// after a failed commit. RocksDB's C interface has no way to do these things.
+// A RocksDB FileSystem that hands every read of a table file to Rust, pads the write-ahead log, keeps compactions from
+// filling the disk, and keeps every file after a failed commit. RocksDB's C interface has no way to do these things.
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -104,6 +105,52 @@ class PaddedLog : public FSWritableFileOwnerWrapper {
   std::atomic<uint64_t> unsynced_ = 0, last_sync_ = 0;
 };
 
+// A compaction that runs out of space has lost nothing, whereas a log or a flush that does closes the store. So a
+// compaction's output leaves the last of the disk to those.
+class NewTable : public FSWritableFileOwnerWrapper {
+ public:
+  NewTable(std::unique_ptr<FSWritableFile> table, std::string path)
+      : FSWritableFileOwnerWrapper(std::move(table)), path_(std::move(path)) {}
+
+  // This allocates the whole table at once.
+  void PrepareWrite(size_t offset, size_t length, const IOOptions& options, IODebugContext* debug) override {
+    if (offset == 0) may_preallocate_ = Room() > kRoomToPreallocate;
+    if (may_preallocate_) target()->PrepareWrite(offset, length, options, debug);
+  }
+
+  IOStatus Append(const Slice& data, const IOOptions& options, IODebugContext* debug) override {
+    if (options.io_activity == Env::IOActivity::kCompaction && (allowed_ -= data.size()) < 0) {
+      const int64_t room = Room() - data.size();
+      if (room < 0) return IOStatus::NoSpace("A compaction may not fill the disk", path_);
+      allowed_ = std::min(room / kWriters, kMaxUnchecked);
+    }
+    return target()->Append(data, options, debug);
+  }
+
+  IOStatus Append(const Slice& data, const IOOptions& options, const DataVerificationInfo&,
+                  IODebugContext* debug) override {
+    return Append(data, options, debug);
+  }
+
+ private:
+  // What is left to the others is a quarter of the least reserve in the leader's `space.rs`.
+  static constexpr int64_t kMaxLeft = 64 << 20, kLeftPerDisk = 32;
+  static constexpr int64_t kWriters = 16, kMaxUnchecked = 4 << 20, kRoomToPreallocate = int64_t{4} << 30;
+
+  // The bytes that compactions may still take. Some network file systems report no size.
+  int64_t Room() const {
+    struct statvfs disk;
+    if (statvfs(path_.c_str(), &disk) != 0 || disk.f_blocks == 0) return INT64_MAX;
+    const int64_t size = disk.f_blocks * disk.f_frsize, free = disk.f_bavail * disk.f_frsize;
+    return free - std::min(size / kLeftPerDisk, kMaxLeft);
+  }
+
+  std::string path_;
+  bool may_preallocate_ = false;
+  // The bytes that may be written before the disk is looked at again.
+  int64_t allowed_ = 0;
+};
+
 class TableFileSystem : public FileSystemWrapper {
  public:
   TableFileSystem() : FileSystemWrapper(std::make_shared<CommitGuard>(FileSystem::Default())) {}
@@ -117,6 +164,7 @@ class TableFileSystem : public FileSystemWrapper {
     IOStatus status = target()->NewWritableFile(path, options, result, debug);
     int descriptor = status.ok() && path.ends_with(".log") ? open(path.c_str(), O_WRONLY | O_CLOEXEC) : -1;
     if (descriptor >= 0) *result = std::make_unique<PaddedLog>(std::move(*result), descriptor);
+    if (status.ok() && path.ends_with(".sst")) *result = std::make_unique<NewTable>(std::move(*result), path);
     return status;
   }
 

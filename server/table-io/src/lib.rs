@@ -17,15 +17,16 @@
 //! Any other read, such as a scan's or a compaction's, simply blocks. So does every read where io_uring is not
 //! permitted, and the caller then needs more threads.
 //!
-//! Because every read passes through it, the file system has two more jobs. It tells a thread pool when one of its
-//! threads is about to wait for the disk ([`WaitObserver`]). And it pads the write-ahead log with zeros, so that a
-//! sync seldom has to save a new file length (`file_system.cc`).
+//! Because every read passes through it, the file system has three more jobs. It tells a thread pool when one of its
+//! threads is about to wait for the disk ([`WaitObserver`]). It pads the write-ahead log with zeros, so that a
+//! sync seldom has to save a new file length. And it keeps compactions from filling the disk (`file_system.cc`).
 //!
 //! This crate has all of Liana's C++, so it also has the listener that lets a full disk be compacted
 //! ([`options_for_full_disks`]), and the guard that keeps every file after a failed commit (`commit_guard.h`). It
 //! also gives RocksDB a faster index for its memtables ([`options_for_memtables`]) and better Bloom filters for its
 //! upper levels ([`with_exact_upper_filters`]), leaves room for ingested tables ([`Gaps`]), keeps queues in
-//! tables that are merged only once ([`with_segments`]), and skips compression that fails ([`without_futile_compression`]).
+//! tables that are merged only once ([`with_segments`]), compacts single levels ([`compact_level`]),
+//! and skips compression that fails ([`without_futile_compression`]).
 
 #[cfg(target_os = "linux")]
 mod linux;
@@ -36,14 +37,16 @@ mod waits;
 #[cfg(target_os = "linux")]
 pub use linux::{
     Gaps, Getter, batched, batched_together, batched_within, bypass_page_cache, check_direct_io,
-    check_io_uring, environment, options_for_full_disks, options_for_memtables, set_database_options,
-    with_exact_upper_filters, with_segments, without_futile_compression,
+    check_io_uring, compact_level, compact_oldest_tables, environment, options_for_full_disks,
+    options_for_memtables, set_database_options, with_exact_upper_filters, with_segments,
+    without_futile_compression,
 };
 #[cfg(not(target_os = "linux"))]
 pub use portable::{
     Gaps, Getter, batched, batched_together, batched_within, bypass_page_cache, check_direct_io,
-    check_io_uring, environment, options_for_full_disks, options_for_memtables, set_database_options,
-    with_exact_upper_filters, with_segments, without_futile_compression,
+    check_io_uring, compact_level, compact_oldest_tables, environment, options_for_full_disks,
+    options_for_memtables, set_database_options, with_exact_upper_filters, with_segments,
+    without_futile_compression,
 };
 pub use waits::{WaitObserver, observe_waits, waiting};
 

@@ -1,10 +1,10 @@
 //! The same interface for systems other than Linux, where RocksDB does its own reads.
 
 use std::io::{self, ErrorKind};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 
-use rocksdb::{ColumnFamily, DB, Env, Error, Options, Snapshot};
+use rocksdb::{BottommostLevelCompaction, ColumnFamily, CompactOptions, DB, Env, Error, Options, Snapshot};
 
 use crate::{Budget, Lookup, Scanned, VisitRow, VisitValue};
 
@@ -82,6 +82,19 @@ impl Gaps {
 
 /// Changes nothing, and says so.
 pub fn set_database_options(_family: &ColumnFamily, _options: &str) -> bool {
+    false
+}
+
+/// Compacts these keys through all levels, which rewrites them more often, and reports no error.
+pub fn compact_level(db: &DB, family: &ColumnFamily, _: i32, keys: RangeInclusive<&[u8]>, _: u64) -> bool {
+    let mut options = CompactOptions::default();
+    options.set_bottommost_level_compaction(BottommostLevelCompaction::Force);
+    db.compact_range_cf_opt(family, Some(keys.start()), Some(keys.end()), &options);
+    true
+}
+
+/// Changes nothing, and says so.
+pub fn compact_oldest_tables(_family: &ColumnFamily, _max_bytes: u64) -> bool {
     false
 }
 

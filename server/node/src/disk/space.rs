@@ -5,7 +5,7 @@
 //!
 //! That does not help if another program fills the disk, or if a majority of the voters has room and goes on writing. For those
 //! cases the node holds a *reserve*, a file of preallocated blocks like CockroachDB's ballast file, and deletes it when
-//! the space has run out. A disk with much free space has no reserve yet, so that small trials cost little.
+//! the space has run out. A small store on a disk with much free space has no reserve yet, so that trials cost little.
 
 use std::fs::{self, File};
 use std::io;
@@ -20,8 +20,11 @@ use crate::memory::StoreBudget;
 pub(super) const RESERVE: &str = "reserve";
 
 const MIB: u64 = 1 << 20;
-/// The reserve has room for a flush of the write-ahead logs, which have shrunk by the time that it is held.
-const MAX_RESERVE: u64 = 256 * MIB;
+/// The reserve has room for a flush of the write-ahead logs, and for one compaction. Both grow with the store, so the reserve
+/// has one step more for each 4 GiB of it. The longest logs take eight steps, and need a store of 64 GiB.
+const RESERVE_STEP: u64 = 256 * MIB;
+const STORE_PER_RESERVE_STEP: u64 = 4 << 30;
+const MAX_RESERVE_STEPS: u64 = 10;
 /// The most room that the compactions of a large store need at one time.
 const MAX_HEADROOM: u64 = 8 << 30;
 /// A disk below this size gets smaller write buffers, and so smaller logs, tables and compactions.
@@ -63,19 +66,20 @@ impl DiskUsage {
         }
     }
 
-    /// Whether a store could be opened for writing, which flushes its write-ahead logs. Those of a store whose buffers have
-    /// grown need more than the reserve, and each vain attempt would stop its reads for as long as a restart does.
+    /// Whether a store could be opened for writing, which flushes its write-ahead logs. If those are long, each vain
+    /// attempt would stop its reads for as long as a restart does.
     pub fn has_room_to_open(self, log_bytes: u64) -> bool {
-        self.free >= if log_bytes > 2 * MAX_RESERVE { log_bytes } else { self.reserve() / 2 }
+        self.free >= if log_bytes > 2 * RESERVE_STEP { log_bytes } else { self.reserve(0) / 2 }
     }
 
-    fn reserve(self) -> u64 {
-        (self.size / 8).min(MAX_RESERVE)
+    fn reserve(self, store_bytes: u64) -> u64 {
+        let steps = (1 + store_bytes / STORE_PER_RESERVE_STEP).min(MAX_RESERVE_STEPS);
+        (self.size / 8).min(steps * RESERVE_STEP)
     }
 
     /// The disk is nearly full when less than this is left, including the reserve.
     fn headroom(self, store_bytes: u64) -> u64 {
-        (2 * MAX_RESERVE + store_bytes / 4).min(MAX_HEADROOM).min(self.size / 4)
+        (2 * RESERVE_STEP + store_bytes / 4).min(MAX_HEADROOM).min(self.size / 4)
     }
 }
 
@@ -125,7 +129,7 @@ impl SpaceMonitor {
     pub fn check(&mut self, store_bytes: u64) -> bool {
         let Ok(usage) = DiskUsage::of(&self.folder) else { return self.is_nearly_full };
         (self.size, self.free) = (usage.size, usage.free);
-        let left = usage.free + self.adjust_reserve(usage);
+        let left = usage.free + self.adjust_reserve(usage, store_bytes);
         // Writes resume only above a higher mark, so that they do not stop and start with every compaction.
         let headroom = usage.headroom(store_bytes);
         self.room = Some(left.saturating_sub(headroom + headroom / 8));
@@ -137,16 +141,17 @@ impl SpaceMonitor {
     }
 
     /// Creates or deletes the reserve if that is due, and returns the size that it had before.
-    fn adjust_reserve(&mut self, usage: DiskUsage) -> u64 {
+    fn adjust_reserve(&mut self, usage: DiskUsage, store_bytes: u64) -> u64 {
         let path = self.folder.join(RESERVE);
         let held = fs::metadata(&path).map_or(0, |file| file.len());
-        let size = usage.reserve();
+        let size = usage.reserve(store_bytes);
+        let is_wanted_within = |reserves| size > RESERVE_STEP || usage.free <= reserves * size;
         if usage.has_room_to_open(0) {
             self.had_room_at = Instant::now();
         }
-        if held > 0 && (self.had_room_at.elapsed() > RELEASE_AFTER || usage.free > 32 * size) {
+        if held > 0 && (self.had_room_at.elapsed() > RELEASE_AFTER || !is_wanted_within(32)) {
             release_reserve(&self.folder);
-        } else if held == 0 && (3 * size..=16 * size).contains(&usage.free) {
+        } else if held < size && usage.free >= 3 * size && is_wanted_within(16) {
             let allocate = |file| Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size)?);
             if File::create(&path).and_then(allocate).is_err() {
                 release_reserve(&self.folder);
@@ -177,6 +182,17 @@ pub(super) fn release_reserve(folder: &Path) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_reserve_reopens_a_store_whose_buffers_have_grown() {
+        // The least store that keeps each growth, and its logs when they are an eighth beyond their limit.
+        for (store_gib, log_mib) in [(16, 576), (32, 1152), (64, 2304)] {
+            let full = DiskUsage { size: 1 << 40, free: 0 };
+            let released = DiskUsage { free: full.reserve(store_gib << 30), ..full };
+            assert!(released.has_room_to_open(log_mib * MIB), "{store_gib} GiB");
+            assert!(released.free < full.headroom(store_gib << 30) / 2);
+        }
+    }
 
     #[test]
     fn a_store_with_a_long_log_is_not_opened_for_writing_until_that_can_be_flushed() {

@@ -48,7 +48,7 @@ use std::sync::{Arc, RwLock, RwLockWriteGuard, Weak};
 
 use liana_store::engine::{DiskError, RawKey, Result, Space, StoreDamage};
 
-use self::database::growth::MAX_GROWTH;
+use self::database::growth::{Buffers, MAX_GROWTH};
 use self::database::instance::Instance;
 use self::database::tuning::StoreMemory;
 use self::database::unreadable::UnreadableRanges;
@@ -100,7 +100,7 @@ impl RocksEngine {
         metrics: DiskMetrics,
     ) -> Result<Arc<RocksEngine>> {
         let memory = StoreMemory::new(budget);
-        memory.set_growth(first_growth(data, &memory, read_only));
+        memory.set_buffers(first_buffers(data, &memory, read_only));
         let (view, synced_position) = if read_only {
             (open::open_read_only(data, &memory)?, None)
         } else {
@@ -131,12 +131,15 @@ impl RocksEngine {
         Ok(engine)
     }
 
-    /// Adapts the block cache, the use of the page cache and the write buffers to the graph's size. Call this every few seconds.
+    /// Adapts the block cache, the use of the page cache and the write buffers to the graph's size, and the buffers and
+    /// compactions to the free disk. Call this every few seconds.
     pub fn fit_to_memory(&self) {
         let instance = &self.view().instance;
         instance.fit_to_memory(&self.memory);
         if self.synced_position.is_some() {
-            instance.fit_buffers(&self.memory, free_disk(&self.data));
+            let free_disk = free_disk(&self.data);
+            instance.fit_buffers(&self.memory, free_disk);
+            instance.suspend_compactions_that_cannot_fit(free_disk);
         }
     }
 
@@ -170,7 +173,7 @@ impl RocksEngine {
     /// Adapts compaction to the rate of writes. Call this every few seconds.
     pub fn pace_compaction(&self) {
         if !self.memory.budget.is_disk_small {
-            self.view().instance.pace_compaction();
+            self.view().instance.pace_compaction(&self.memory);
         }
     }
 
@@ -255,11 +258,12 @@ impl RocksEngine {
 
 /// A store must open with its growth, or RocksDB would begin to move its levels at once. A store that is read-only
 /// keeps its whole write-ahead log in memory instead.
-fn first_growth(data: &Path, memory: &StoreMemory, read_only: bool) -> usize {
+fn first_buffers(data: &Path, memory: &StoreMemory, read_only: bool) -> Buffers {
     if read_only {
-        return (log_bytes(data) as usize / memory.step_bytes()).clamp(1, MAX_GROWTH);
+        let growth = (log_bytes(data) as usize / memory.step_bytes()).clamp(1, MAX_GROWTH);
+        return Buffers { growth, shrinkage: 1 };
     }
-    memory.choose_growth(files_of(data).tables.values().sum(), free_disk(data))
+    memory.choose_buffers(files_of(data).tables.values().sum(), free_disk(data))
 }
 
 /// The size of the write-ahead logs in a data folder.

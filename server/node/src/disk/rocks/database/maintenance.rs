@@ -20,11 +20,11 @@ impl Instance {
 
     /// Compacts in larger steps during a burst of writes, such as a bulk load. There is a burst if the number of tables at
     /// level 0 has changed since the last call, or within as many calls as the buffers have grown.
-    pub fn pace_compaction(&self) {
+    pub fn pace_compaction(&self, memory: &StoreMemory) {
         let tables = self.tables_at_level_0();
         let mut level_0 = self.level_0.lock().expect("a panic ends the process");
         level_0.quiet_calls = if tables == level_0.tables { level_0.quiet_calls + 1 } else { 0 };
-        let is_quiet = level_0.quiet_calls >= self.growth.load(Relaxed);
+        let is_quiet = level_0.quiet_calls >= memory.buffers().growth;
         let trigger = if is_quiet { LEVEL_0_TRIGGER } else { LEVEL_0_TRIGGER_IN_BURST };
         level_0.tables = tables;
         let option = ("level0_file_num_compaction_trigger", &*trigger.to_string());
@@ -47,25 +47,24 @@ impl Instance {
 
     /// Adapts the write buffers, and all that [grows](super::growth) with them, to the graph's size and the free disk.
     pub fn fit_buffers(&self, memory: &StoreMemory, free_disk: u64) {
-        let growth = memory.choose_growth(self.graph_size().file_bytes, free_disk);
-        if growth == self.growth.load(Relaxed) {
+        let buffers = memory.choose_buffers(self.graph_size().file_bytes, free_disk);
+        if std::mem::replace(&mut *self.buffers.lock().expect("a panic ends the process"), buffers) == buffers
+        {
             return;
         }
-        if !liana_table_io::set_database_options(
+        memory.set_buffers(buffers);
+        // The options take effect even if a full disk keeps RocksDB from recording them.
+        liana_table_io::set_database_options(
             self.family(Space::Graph),
-            &tuning::database_sizes(memory, growth),
-        ) {
-            return;
-        }
-        let resize = |space| {
+            &tuning::database_sizes(memory, buffers),
+        );
+        for space in Space::ALL {
             let sizes =
-                tuning::family_sizes(space, memory, growth).map(|(name, bytes)| (name, bytes.to_string()));
-            self.db
-                .set_options_cf(self.family(space), &sizes.each_ref().map(|(name, text)| (*name, &**text)))
-                .is_ok()
-        };
-        memory.set_growth(growth);
-        self.growth.store(if Space::ALL.into_iter().all(resize) { growth } else { 0 }, Relaxed);
+                tuning::family_sizes(space, memory, buffers).map(|(name, bytes)| (name, bytes.to_string()));
+            _ = self
+                .db
+                .set_options_cf(self.family(space), &sizes.each_ref().map(|(name, text)| (*name, &**text)));
+        }
     }
 
     pub(super) fn graph_size(&self) -> GraphSize {
@@ -92,7 +91,7 @@ impl Instance {
         self.property(space, LIVE_SST_FILES_SIZE)
     }
 
-    fn property(&self, space: Space, name: &PropName) -> u64 {
+    pub(super) fn property(&self, space: Space, name: &PropName) -> u64 {
         self.db.property_int_value_cf(self.family(space), name).ok().flatten().unwrap_or(0)
     }
 }

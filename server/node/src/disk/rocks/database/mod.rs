@@ -3,6 +3,7 @@
 pub mod damage_rows;
 pub mod growth;
 pub mod instance;
+pub mod levels;
 mod maintenance;
 pub mod tombstones;
 pub mod tuning;

@@ -44,6 +44,20 @@ fn buffers_grow_at_the_item_caches_expense_stay_so_through_a_restart_and_shrink_
     disk.assert_intact(&disk.open_model(SCALE, true));
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn compactions_have_the_priority_of_their_process() {
+    let disk = TestDisk::with_two_versions();
+    compact(&disk.open());
+    let niceness = |stat: &str| stat.rsplit_once(") ").unwrap().1.split(' ').nth(16).unwrap().to_owned();
+    let threads = fs::read_dir("/proc/self/task").unwrap();
+    let stats = threads.filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("stat")).ok());
+    let of_compactions =
+        Vec::from_iter(stats.filter(|it| it.contains("rocksdb:low")).map(|it| niceness(&it)));
+    let own = niceness(&fs::read_to_string("/proc/self/stat").unwrap());
+    assert!(!of_compactions.is_empty() && of_compactions.iter().all(|it| *it == own), "{of_compactions:?}");
+}
+
 #[test]
 fn a_repair_keeps_the_growth() {
     let mut disk = TestDisk::new();

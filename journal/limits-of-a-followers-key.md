@@ -36,3 +36,22 @@ We kept the side that loses nothing: a false report stops a shard whose copies a
 
 Only a gap of nothing would let us refuse unsigned reports without missing a real loss, and rotation rules that out. Retiring an authority or revoking a leader means that its signatures must stop counting, while an honest follower that has been away may hold no others.
 Nor would signatures keep shards up against this thief, who may write for any client, and so can fill every disk or purge every object.
+
+### A second attempt
+
+A secret in the leaders' key files, and not on their disks, would outlast every loss and need no rotation, which answers the objections above. We built its core in commit 1092c11a, on the branch `vouched-positions`, with a constant in place of the secret.
+Leaders seal each position that they name to a follower, the follower keeps the seals of all that it may report, and a leader drops a `FurthestSeen` that has none.
+
+The expected failure passed, and so did 781 of the 784 stories. It was not merged, because true reports were dropped too:
+
+| Evidence | Story that failed | What it would take |
+|---|---|---|
+| A saved cache's position | `a_saved_write_that_every_disk_has_lost_stops_its_shard` | A seal in the file, which is easy |
+| A position in a follower's cluster config | `a_catalog_that_has_used_a_followers_epoch_again_stops_when_that_follower_returns` | A seal inside the config, since a follower may have it from a file. The catalog adds that position as it applies the entry, so the secret would become an input of every replica's state. |
+
+The third failure was a violation of convergence in `seeds_that_once_failed_pass`, which we did not trace. The further messages change every seed's run.
+
+The attempt also still believed the positions in a roll call's answer and in `SeenInEarlierEra`, so the thief had two other ways. And no existing cluster has such a secret, nor does one that has ever run without keys have seals for that time. A leader could drop unsealed reports only in a cluster that has had the secret from its first day.
+Each path that is overlooked turns a loud stop into a silent loss, so it must be finished whole, with a planted defect for each path, or not at all.
+
+What was merged is smaller. The error with which a replica stops now names the followers that had reported what it lacked, so the operator knows which key to doubt. `once_the_thief_is_gone_its_links_of_no_type_stop_nothing_and_a_recovery_undoes_its_false_report` checks that.

@@ -73,7 +73,17 @@ pub(crate) fn is_allowed(operation: &Operation, password: &[u8], present: &Topol
             AdminCommand::RaiseFence(Fence { name, number }) => {
                 format!("SHARD.FENCE {shard} {name} {number}")
             }
-            _ => return true,
+            AdminCommand::ReserveIds(0)
+            | AdminCommand::OpenCut(0)
+            | AdminCommand::OpenReadView
+            | AdminCommand::DrainOutbox(_)
+            | AdminCommand::CheckArrived(_)
+            | AdminCommand::WatchLink(..)
+            | AdminCommand::ReadCut { .. }
+            | AdminCommand::History
+            | AdminCommand::Settle
+            | AdminCommand::ReadSurvivor(..)
+            | AdminCommand::ReadLinkVersion(..) => return true,
         },
         Operation::Load(Load { shard, number, command }) => {
             let (step, chunk) = match command {

@@ -130,7 +130,8 @@ pub struct Heartbeat {
     pub awaited: Option<u32>,
     /// Where it ended, if the stream has shown no transaction since.
     end: Option<Lsn>,
-    reached: Lsn,
+    /// How far the stream has come.
+    pub reached: Lsn,
     /// The stream is inside a heartbeat, which may be that of another command that follows the database.
     is_inside: bool,
 }

@@ -87,8 +87,16 @@ impl<'r> Replicator<'r> {
                     continue;
                 }
                 _ = confirm_timer.tick() => {
+                    // A stream that has changes waiting needs no heartbeat yet, and should not wait for a query.
+                    let is_idle = !self.batcher.borrow().has_changes();
+                    let may_be_standby = !is_idle || block_in_place(|| catalog.may_be_standby())?;
                     stream.confirm(self.checkpointed.get(), !is_full).await?;
-                    block_in_place(|| self.beat_if_due(&mut heartbeat, &mut catalog))?;
+                    if !may_be_standby {
+                        stream.report_received(heartbeat.reached, self.checkpointed.get()).await?;
+                    }
+                    if is_idle && heartbeat.bytes_held_back() > if may_be_standby { 0 } else { IDLE_BYTES } {
+                        heartbeat.awaited = Some(block_in_place(|| catalog.commit_message(Heartbeat::CONTENT))?.1);
+                    }
                     continue;
                 }
             };
@@ -127,15 +135,6 @@ impl<'r> Replicator<'r> {
 
     pub fn has_shown_witness(&self) -> bool {
         self.commits.borrow().has_shown_witness()
-    }
-
-    /// A stream that has changes waiting needs no heartbeat yet, and should not wait for its sync.
-    fn beat_if_due(&self, heartbeat: &mut Heartbeat, postgres: &mut Postgres) -> Result<()> {
-        let bytes = if self.batcher.borrow().has_changes() { 0 } else { heartbeat.bytes_held_back() };
-        if bytes > IDLE_BYTES || (bytes > 0 && postgres.may_be_standby()?) {
-            heartbeat.awaited = Some(postgres.commit_message(Heartbeat::CONTENT)?.1);
-        }
-        Ok(())
     }
 
     /// Takes each batch, records it in the checkpoint, and writes it.

@@ -300,6 +300,37 @@ fn two_commands_that_follow_one_database_do_not_answer_each_others_heartbeats() 
     assert_becomes_idle(&migration);
 }
 
+#[test]
+fn a_caught_up_command_leaves_a_shutdown_nothing_to_wait_for_and_keeps_its_slot_before_the_witness() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    let _follow = migration.follow("");
+    migration.commit("INSERT INTO users (karma) VALUES (1)");
+    // The first is the condition on which PostgreSQL ends a stream at a shutdown.
+    let sql = "SELECT coalesce(flush_lsn, write_lsn) = sent_lsn AND confirmed_flush_lsn < sent_lsn
+               FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid";
+    eventually("all that was sent is answered", || migration.sql(sql) == "t");
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_caught_up_command_leaves_its_slot_nothing_to_send_as_pg_upgrade_demands() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    let mut follow = migration.follow("");
+    migration.commit("INSERT INTO users (karma) VALUES (1)");
+    assert_becomes_idle(&migration);
+    follow.stop(Signal::TERM);
+    eventually("the slot is free", || migration.sql("SELECT active FROM pg_replication_slots") == "f");
+    let unsent = migration.sql(
+        "SELECT count(*) FROM pg_replication_slots, pg_logical_slot_peek_binary_changes(
+            slot_name, NULL, NULL, 'proto_version', '1', 'publication_names', slot_name::text, 'messages', 'true')",
+    );
+    assert_eq!(unsent, "0", "the defect");
+}
+
 fn assert_becomes_idle(migration: &Migration) {
     let next_transaction = || migration.sql("SELECT txid_snapshot_xmax(txid_current_snapshot())");
     eventually("no heartbeat follows another", || {

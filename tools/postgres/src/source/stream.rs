@@ -112,4 +112,13 @@ impl ChangeStream {
         );
         self.connection.send_standby_status_update(lsn, lsn, lsn, wants_keepalive).await.context("PostgreSQL")
     }
+
+    /// Says that the log has arrived up to `received`, and leaves the slot at `confirmed`. A clean shutdown waits until the last
+    /// report has reached the end of the log, and goes by what was received only if that report names nothing as flushed.
+    /// PostgreSQL takes no such stream for a synchronous standby.
+    pub async fn report_received(&mut self, received: Lsn, confirmed: Lsn) -> Result<()> {
+        const NO_POSITION: Lsn = 0;
+        let report = self.connection.send_standby_status_update(received, NO_POSITION, confirmed, false);
+        report.await.context("PostgreSQL")
+    }
 }

@@ -76,12 +76,13 @@ class Period:
         return self.cost[counter] / sum(self.saved)
 
     def pace(self) -> str:
+        codes = Counter(error.split()[0] for error in self.errors.elements())
         return (
             f"{mean(self.saved):,.0f} writes/s for {len(self.saved)} s, "
             f"and {min(self.saved):,} in the slowest second; "
             f"{self.cost['stalls']} stalls, {self.errors.total()} failed, "
             f"and the slowest took {self.slowest_ms} ms"
-        ) + "".join(f"\n  {count} got: {error}" for error, count in self.errors.most_common(5))
+        ) + "".join(f"\n  {count} got {code}" for code, count in codes.most_common())
 
 
 class Writes:

@@ -112,6 +112,10 @@ impl WalChain {
             Record::Data(batch) => {
                 let Some((first, count)) = parse_batch_header(&batch) else { return false };
                 let follows = match self.last_sequence {
+                    // An empty batch names the next number without taking it, so a table may have taken that later.
+                    Some(last) if count == 0 => {
+                        (last + 1..=manifest.skip_ingested(last) + 1).contains(&first)
+                    }
                     Some(last) => first == manifest.skip_ingested(last) + 1,
                     None => first <= manifest.last_sequence + 1,
                 };

@@ -266,3 +266,33 @@ fn only_the_engine_begins_a_new_manifest_and_no_ingestion_then_looks_like_damage
     drop((snapshot, rocks));
     disk.assert_intact(&disk.open());
 }
+
+/// Commit 1d5d46e6 wrote such batches. Each names the sequence number that the next table then takes.
+#[test]
+fn empty_batches_around_ingested_tables_do_not_break_the_write_ahead_log() {
+    for flushed in [None, Some(Space::Graph), Some(Space::Log)] {
+        let (mut disk, rocks) = with_ingested_table();
+        let instance = rocks.view().instance.clone();
+        for shard in 2..5 {
+            instance.db.write(rocksdb::WriteBatch::default()).unwrap();
+            flushed.into_iter().for_each(|space| instance.db.flush_cf(instance.family(space)).unwrap());
+            disk.ingest(&rocks, shard, 0..ROWS, 1);
+            instance.db.write(rocksdb::WriteBatch::default()).unwrap();
+            disk.write_shard(&rocks, 7, shard.into());
+        }
+        rocks.sync().unwrap();
+        drop((instance, rocks));
+        disk.assert_intact(&disk.try_open(true).unwrap());
+        disk.assert_intact(&disk.open());
+        disk.assert_intact(&disk.open());
+    }
+}
+
+/// The previous release would take it for a break, after a rollback.
+#[test]
+fn no_batch_is_logged_empty() {
+    let (_disk, rocks) = with_ingested_table();
+    let before = rocks.last_sequence();
+    rocks.write(Batch::default().into()).unwrap();
+    assert_eq!(rocks.last_sequence(), before + 1);
+}

@@ -1,6 +1,6 @@
 # `liana check --repair` brought back a link whose acknowledged delete had survived on one side
 
-**Status: fixed** where only one of the two shards was recovered, and in format 14 where both were, from intact copies. [The rest is open](../../docs/known-issues.md).
+**Status: fixed** where only one of the two shards was recovered, and in format 14 where both were, from intact copies. [The rest is open](../../docs/known-issues.md). Three more gaps [were found later](repair-distrusts-good-evidence.md).
 
 **Who found it.** The runbook admitted it, and an independent reading of the documents counted it as a wrong answer.
 

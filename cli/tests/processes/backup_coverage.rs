@@ -612,3 +612,30 @@ fn the_first_scrape_shows_a_gap_from_before_the_start_and_that_the_process_is_no
     eventually("the successor is ready", || gauges()[0] == 0);
     assert_eq!(gauges(), [0, 1]);
 }
+
+#[test]
+fn a_moment_during_a_full_backup_lacks_the_link_types_that_were_defined_before_that_ended() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE earlier");
+    (0..8).for_each(|id| db.put_a_megabyte(id, "x"));
+    let _backup = env.spawn(&format!("backup place --continuous --connect {} --rate 512KiB", env.address()));
+    let await_segments = |more: usize| {
+        eventually("the first segment is saved", || env.path("place/changes/1-of-1").exists());
+        let wanted = segments(&env).len() + more;
+        eventually("further segments are saved", || {
+            Client::connect(&env.address()).write("OBJ.PUT 100 item x");
+            segments(&env).len() >= wanted
+        });
+    };
+    await_segments(3);
+    let moment = now();
+    await_segments(4);
+    db.call::<()>("LINK.DEFINE later");
+    eventually("the full backup ends", || !fulls(&env).is_empty());
+    await_covered(&env, "place", now());
+
+    let (_restored, mut restored) = restored_at(&env, "place", Some(moment));
+    assert_eq!(restored.call::<Vec<(String, Option<String>)>>("LINK.TYPES"), [("earlier".into(), None)]);
+}

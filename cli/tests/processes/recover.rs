@@ -383,6 +383,38 @@ fn so_it_does_if_the_copy_that_has_the_delete_is_damaged_elsewhere() {
     assert!(links.is_empty(), "the defect: the repair has brought the link back");
 }
 
+/// The first shard, which orders the links, has their deletes, and the second has lost those.
+#[test]
+fn so_it_does_after_a_bulk_load_and_an_earlier_repair_and_for_a_type_that_is_newer_than_that() {
+    let env = TestEnv::new();
+    let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[]);
+    fs::write(env.path("one.csv"), "id,data\n900001,x\n").unwrap();
+    env.run(&format!("import --bulk --objects item one.csv --connect {}", env.address()));
+    let recover = |command| {
+        succeeds(from_runbook(&env, command, &[]));
+        await_status(&env, "The cluster is healthy");
+        succeeds(from_runbook(&env, "liana check --repair", &[]));
+    };
+    let link = |kind| format!("{} {kind} {}", kept[0], partner(kept[0], &lost, true));
+    let add = |kind| {
+        dev.client("a").call::<()>(&format!("LINK.DEFINE {kind} INVERSE {kind}_by"));
+        dev.client("a").write_with_retries(&format!("LINK.ADD {}", link(kind)));
+    };
+    let lose_delete = |kind, command| {
+        replace_disks(&dev, &[&leader], take_disk_snapshot);
+        dev.client("a").write_with_retries(&format!("LINK.DEL {}", link(kind)));
+        lose_writes_since_snapshot(&env, &dev, &leader);
+        recover(command);
+        let (_, _, links): List = dev.client("a").call(&format!("LINK.GET {} FRESH", link(kind)));
+        assert!(links.is_empty(), "{kind}");
+    };
+    add("old");
+    recover("liana recover --restored --all --accept-loss");
+    lose_delete("old", "liana recover --restored --all --accept-loss");
+    add("new");
+    lose_delete("new", "liana recover --all --accept-loss");
+}
+
 /// The second link is written again with an earlier time, which the repair would otherwise take for the older value.
 #[test]
 fn a_repair_keeps_what_the_later_of_two_recovered_copies_has_written() {

@@ -236,14 +236,15 @@ fn an_id_stays_erased_for_its_earlier_ttl_only_if_its_object_is_gone() {
 
     let report = env.run(&(undo(from, to, &env.address()) + " --type likes"));
     assert_eq!(ids.map(|id| count(&mut db, id, "fans")), [1, 1, 0], "{report}");
-    // The purge of an expiry would now delete links that have been written since.
+    // The purge of an expiry would now delete a link that has been written since. The first run's links do not count.
+    db.write(&format!("LINK.ADD {kept} fans 11"));
     let report = env.run(&undo(from, to, &env.address()));
     assert!(
-        report.contains("Undid 1 objects") && report.contains("2 have been written since, 2 stay"),
+        report.contains("Undid 2 objects") && report.contains("1 have been written since, 2 stay"),
         "{report}"
     );
-    eventually("the object expires after all", || db.data(unliked).is_none());
-    assert_eq!(ids.map(|id| db.data(id).is_some()), [true, true, false]);
+    eventually("the objects expire after all", || db.data(unliked).is_none() && db.data(renewed).is_none());
+    assert_eq!(ids.map(|id| db.data(id).is_some()), [true, false, false]);
 }
 
 #[test]
@@ -500,6 +501,28 @@ fn a_narrower_undo_keeps_the_links_that_the_undo_of_a_purge_has_brought_back() {
 }
 
 #[test]
+fn the_links_of_an_earlier_run_keep_no_object_from_expiring() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE seen INVERSE seen_by");
+    let _backup = start_backup(&env, "");
+    db.write_all(
+        ["OBJ.PUT 1 story good TTL 5000", "OBJ.PUT 2 clock x TTL 5000", "LINK.ADD 7 seen 1"]
+            .map(String::from),
+    );
+    let from = now();
+    db.write_all(["OBJ.PUT 1 story bad", "LINK.DEL 7 seen 1"].map(String::from));
+    let to = now();
+    eventually("the story's time has passed", || db.data(2).is_none());
+    await_covered(&env, "place", to);
+    for kind in ["seen", "story"] {
+        env.run(&format!("{} --type {kind}", undo(from, to, &env.address())));
+    }
+    eventually("the story expires", || db.data(1).is_none() && count(&mut db, 7, "seen") == 0);
+}
+
+#[test]
 fn a_new_object_does_not_get_the_links_of_an_expired_one_with_its_id() {
     let env = TestEnv::new();
     let _server = env.serve("");
@@ -650,6 +673,47 @@ fn an_expiry_that_the_window_has_caused_is_undone_although_it_comes_later() {
     });
     let (back, gone) = (|| (Some("good".into()), 10), || (None, 0));
     assert_eq!(state, [back(), gone(), gone(), gone(), back()], "{report}");
+}
+
+#[test]
+fn the_links_that_such_an_expiry_has_purged_come_back_as_the_later_writes_have_left_them() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE friend INVERSE friend");
+    db.write_all(["OBJ.PUT 1 user good".into(), "OBJ.PUT 2 user good TTL 10000000".to_owned()]);
+    let add =
+        |others: &[u64], rest: &str| {
+            Vec::from_iter([1, 2].iter().flat_map(|id| {
+                others.iter().map(move |other| format!("LINK.ADD {id} friend {other} {rest}"))
+            }))
+        };
+    db.write_all(add(&[10, 11, 12, 13, 14], "TIME 1"));
+    let (_backup, from) = (start_backup(&env, ""), now());
+    db.write_all(add(&[15, 16], "TIME 2"));
+    db.write_all([1, 2].map(|id| format!("OBJ.PUT {id} user bad TTL 10000")));
+    let to = now();
+    db.write_all([add(&[11, 15], "TIME 3 NX"), add(&[12, 17], "TIME 3")].concat());
+    db.write_all([1, 2].map(|id| format!("LINK.DEL {id} friend 13")));
+    assert!(db.data("1 FRESH").is_some(), "the later writes came too late");
+    let links = |db: &mut Client, id| {
+        let links = db.call::<List>(&format!("LINK.RANGE {id} friend 0 100 FRESH")).2;
+        std::collections::BTreeMap::from_iter(links.iter().map(|link| (link.0, link.1)))
+    };
+    eventually("their links are purged", || [1, 2].iter().all(|&id| links(&mut db, id).is_empty()));
+    await_covered(&env, "place", to);
+
+    for _ in 0..2 {
+        let report = env.run(&undo(from, to, &env.address()));
+        for id in [1, 2] {
+            assert_eq!(db.data(format!("{id} FRESH")), Some("good".into()), "{report}");
+            assert_eq!(
+                links(&mut db, id),
+                [(10, 1), (11, 1), (12, 3), (14, 1), (15, 2), (17, 3)].into(),
+                "{report}"
+            );
+        }
+    }
 }
 
 /// An object may expire before its turn, and nothing would then purge a link that had come back first.

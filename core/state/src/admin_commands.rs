@@ -64,7 +64,8 @@ impl Applier<'_> {
         Ok(Survivor {
             end: self.applied.position(),
             terms: FailoverLog::default(),
-            load: self.load.status,
+            earlier: Vec::new(),
+            load: self.load.last_whole(),
             deliveries: delivery.map(|delivery| (other, delivery)).into_iter().collect(),
         })
     }

@@ -76,8 +76,9 @@ impl StateMachine {
         } else if topology.format() >= Format::BOUNDED
             && !topology.awaits_repair(self.prefix.shard, self.applied.history)
         {
-            let (end, terms, load) = (self.position(), self.failover_log().clone(), self.load.status);
-            let mut survivor = Survivor { end, terms, load, deliveries: BTreeMap::new() };
+            let (end, terms, load) = (self.position(), self.failover_log().clone(), self.load.last_whole());
+            let earlier = batch.load(self.prefix.survivor())?.map_or(Vec::new(), Survivor::into_earlier);
+            let mut survivor = Survivor { end, terms, earlier, load, deliveries: BTreeMap::new() };
             for from in topology.shards() {
                 if let Some(row) = batch.get(self.prefix.outbox_cursor(from))? {
                     survivor.deliveries.insert(from, OutboxCursor::decode(Some(row))?.source);

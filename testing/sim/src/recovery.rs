@@ -138,9 +138,9 @@ impl Cluster {
         let histories = (0..config.catalog_shard()).map(history).collect::<Option<BTreeSet<_>>>();
         let Some((mut histories, catalog)) = histories.zip(self.catalog()) else { return Ok(false) };
         histories.retain(|(_, history)| history.is_marked());
-        let types = catalog.names().map(|(_, name, _)| name.into()).collect();
+        let repair = Repair::new(histories, &catalog, config.format());
         self.model.unrepaired.clear();
-        let Some(next) = config.after_repair(&config, &Repair { histories, types }) else { return Ok(true) };
+        let Some(next) = config.after_repair(&config, &repair) else { return Ok(true) };
         let is_recorded = self.admin(follower, &[b"CONFIG.SET", &next.encode()])?.code().is_none();
         self.run_for(SECOND).map(|()| is_recorded)
     }

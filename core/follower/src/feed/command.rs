@@ -1,7 +1,8 @@
 //! Gathers the pages of one command, and decides when the command is answered.
 //!
 //! A command waits for a page from each of its streams, so that a near shard with many changes cannot starve a far
-//! one. It waits for [`FEED_STRAGGLER_WAIT`] at most, and then leaves out the streams that it could not reach.
+//! one. It waits for [`FEED_STRAGGLER_WAIT`] at most, and then leaves out the streams that it could not reach. But a
+//! reply without entries says that the consumer has caught up, so that leaves out no stream whose source is only busy.
 //!
 //! The streams first share the reply's bytes equally. If that leaves most of the bytes unused, the streams that have
 //! more entries share the rest in a second round, so one busy shard among many idle ones is still read in large pages.
@@ -207,11 +208,15 @@ impl PendingCommand {
         true
     }
 
-    pub fn is_ready(&self, now: Now) -> bool {
+    pub fn is_ready(&self, context: &PartitionContext) -> bool {
+        let now = context.now;
         if self.refusal.is_some() || now.since(self.job.arrived_at) >= READ_TIMEOUT {
             return true;
         }
-        let may_leave_out = self.has_reached_any && now.since(self.started_at.steady) >= FEED_STRAGGLER_WAIT;
+        let may_leave_out = self.has_reached_any
+            && now.since(self.started_at.steady) >= FEED_STRAGGLER_WAIT
+            && (self.held_bytes > 0
+                || self.streams.iter().all(|stream| stream.wait_at_live_source(context).is_none()));
         let has_heard_enough = self.unanswered == 0 || may_leave_out;
         has_heard_enough && !self.is_waiting_for_entries(now)
     }
@@ -245,13 +250,15 @@ impl PendingCommand {
         if let Some(error) = &self.refusal {
             return Err(error.clone());
         }
+        if self.held_bytes == 0
+            && let Some(stream) = self.streams.iter().find(|stream| stream.waits_for_busy_source(context))
+        {
+            let name = stream_name(stream.shard);
+            return Err(
+                Code::Overloaded.because(format!("the leader of {name} is too busy; try again later"))
+            );
+        }
         if !self.has_reached_any {
-            if let Some(stream) = self.streams.iter().find(|stream| stream.waits_for_busy_source(context)) {
-                let name = stream_name(stream.shard);
-                return Err(
-                    Code::Overloaded.because(format!("the leader of {name} is too busy; try again later"))
-                );
-            }
             let name = stream_name(self.streams[0].shard);
             let others = if self.streams.len() > 1 { ", nor can the other streams" } else { "" };
             return Err(Code::Unavailable.because(format!("{name} cannot be reached now{others}; try again")));

@@ -73,7 +73,7 @@ impl FeedReads {
     pub fn tick(&mut self, context: &mut PartitionContext) {
         let mut ready = Vec::new();
         for (&number, command) in &mut self.commands {
-            if command.is_ready(context.now) {
+            if command.is_ready(context) {
                 ready.push(number);
             } else {
                 command.send_due_requests(&mut self.requests, context);
@@ -99,7 +99,7 @@ impl FeedReads {
         command.take_page(stream, page, stamps, earlier, &mut self.requests, context);
         self.held_bytes += command.held_bytes();
         let must_free_memory = self.held_bytes > MAX_HELD_BYTES && command.held_bytes() > 0;
-        if must_free_memory || command.is_ready(context.now) {
+        if must_free_memory || command.is_ready(context) {
             self.finish(number, context);
         }
     }

@@ -67,11 +67,16 @@ impl Stream {
         }
     }
 
-    /// Whether the shard's source is alive, and has had the request for most of a command's time without refusing it.
-    pub fn waits_for_busy_source(&self, context: &PartitionContext) -> bool {
-        let Progress::Sent { to, first_at, .. } = self.progress else { return false };
+    /// For how long the request for the first page has waited, if the shard's source is alive and has not refused it.
+    pub fn wait_at_live_source(&self, context: &PartitionContext) -> Option<Millis> {
+        let (Progress::Sent { to, first_at, .. }, None) = (self.progress, self.info) else { return None };
         let (source, now) = (context.source(self.shard), context.now);
-        source.node() == Some(to) && source.hears_from_source(now) && now.since(first_at) > READ_TIMEOUT / 2
+        (source.node() == Some(to) && source.hears_from_source(now)).then(|| now.since(first_at))
+    }
+
+    /// Whether that has been most of a command's time.
+    pub fn waits_for_busy_source(&self, context: &PartitionContext) -> bool {
+        self.wait_at_live_source(context).is_some_and(|wait| wait > READ_TIMEOUT / 2)
     }
 
     pub fn next_query(&self, request: &FeedRequest, max_bytes: usize) -> FeedQuery {

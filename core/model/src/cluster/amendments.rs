@@ -28,6 +28,8 @@ pub(super) enum Setting {
     Removal(NodeId),
     Home(ShardId),
     Pins(ShardId),
+    /// The record of the last repair of links.
+    Repair,
 }
 
 /// The last change of one setting.
@@ -45,7 +47,8 @@ impl Setting {
         let nodes =
             (0..config.nodes().len() as NodeId).flat_map(|it| [Setting::Node(it), Setting::Removal(it)]);
         let shards = config.shards().flat_map(|it| [Setting::Home(it), Setting::Pins(it)]);
-        let general = [Setting::Survive, Setting::Copies, Setting::Controller, Setting::Hold];
+        let general =
+            [Setting::Survive, Setting::Copies, Setting::Controller, Setting::Hold, Setting::Repair];
         general.into_iter().chain(regions).chain(nodes).chain(shards)
     }
 }
@@ -106,6 +109,7 @@ impl Draft {
             Setting::Survive => self.spec.survive != spec.survive,
             Setting::Copies => self.spec.copies != spec.copies,
             Setting::Controller => self.spec.controller != spec.controller,
+            Setting::Repair => self.changes.repair != changes.repair,
             Setting::Hold => self.changes.upkeep.is_held != changes.upkeep.is_held,
             Setting::RegionCopies(region) => {
                 let name = &spec.regions[usize::from(region)];
@@ -136,6 +140,10 @@ impl Draft {
             Setting::Survive => Edit::Survive(spec.survive),
             Setting::Copies => {
                 self.spec.copies = spec.copies;
+                return Some(());
+            }
+            Setting::Repair => {
+                self.changes.repair = changes.repair.clone();
                 return Some(());
             }
             Setting::Controller => Edit::Policy(spec.controller),
@@ -229,6 +237,19 @@ mod tests {
             assert!(carried.edited(&edits).unwrap().is_none(), "{edits:?} is undone");
             assert_eq!(carried.placement(1).home, 3);
         }
+    }
+
+    #[test]
+    fn it_keeps_the_record_of_a_repair_too() {
+        let (lost, recovered) = lost_and_recovered(Format::BOUNDED, &[]);
+        let repair =
+            super::super::Repair { histories: [(1, FIRST.recovered(9))].into(), ..Default::default() };
+        let repaired = recovered.after_repair(&recovered, &repair).unwrap();
+        assert_eq!(carried_over(&lost, &repaired).last_repair(), &repair);
+        assert_eq!(
+            carried_over(&lost, &recovered).with_amendments_of(&repaired).unwrap().last_repair(),
+            &repair
+        );
     }
 
     #[test]

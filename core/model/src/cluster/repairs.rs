@@ -11,10 +11,11 @@ use serde::{Deserialize, Serialize};
 use super::Topology;
 use super::edit::Draft;
 use crate::block::BlockWrite;
-use crate::catalog::LinkType;
+use crate::catalog::{Catalog, LinkType};
 use crate::command::{LinkEdit, Operation};
+use crate::format::Format;
 use crate::history::HistoryId;
-use crate::{Id, ShardId};
+use crate::{Id, ShardId, TypeId};
 
 /// What a repair of all links has covered. Formats before 13 record none.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,6 +25,28 @@ pub struct Repair {
     pub histories: BTreeSet<(ShardId, HistoryId)>,
     /// The link types with inverses that were defined then. The repair sees no lists of a type that the catalog has lost.
     pub types: BTreeSet<String>,
+    /// A type with a higher number was defined later, and so had no lists. Formats before 14 do not record it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub highest_type: Option<TypeId>,
+}
+
+impl Repair {
+    /// A repair that begins with these histories and this catalog.
+    pub fn new(histories: BTreeSet<(ShardId, HistoryId)>, catalog: &Catalog, format: Format) -> Repair {
+        let types = catalog.names().filter_map(|(_, name, inverse)| inverse.and(Some(name.into()))).collect();
+        Repair {
+            histories,
+            types,
+            highest_type: (format >= Format::BOUNDED).then(|| catalog.highest_number()),
+        }
+    }
+
+    /// Whether the repair has seen every list that the type had. `lost_name` is its name, if it may have been lost and defined again.
+    pub fn has_seen(&self, kind: TypeId, lost_name: Option<&str>) -> bool {
+        lost_name.is_none_or(|name| {
+            self.types.contains(name) || self.highest_type.is_some_and(|highest| highest < kind)
+        })
+    }
 }
 
 impl Topology {
@@ -39,6 +62,7 @@ impl Topology {
         if !repair.histories.is_empty() {
             draft.changes.repair = repair.clone();
         }
+        draft.record_amendments(self);
         self.successor(draft).ok()?
     }
 
@@ -58,9 +82,8 @@ impl Topology {
     ) -> Option<ShardId> {
         let is_doubtful = |shard: ShardId, kind: LinkType| {
             fail::fail_point!("unrepaired-history-trusted", |_| false);
-            let (history, has_seen_type) = (history_of(shard), || {
-                lost_type(kind).is_none_or(|name| self.last_repair().types.contains(&name))
-            });
+            let (history, has_seen_type) =
+                (history_of(shard), || self.last_repair().has_seen(kind.id, lost_type(kind).as_deref()));
             self.awaits_repair(shard, history) || (history.is_marked() && !has_seen_type())
         };
         let of_link = |&id1: &Id, &kind: &LinkType, &id2: &Id, edit: &LinkEdit| {

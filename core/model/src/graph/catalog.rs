@@ -69,6 +69,11 @@ impl Catalog {
         self.by_name.len()
     }
 
+    /// The highest number that has been used or reserved.
+    pub fn highest_number(&self) -> TypeId {
+        self.types.len() as TypeId
+    }
+
     /// Each type's number and name, with the name of its inverse.
     pub fn names(&self) -> impl Iterator<Item = (TypeId, &str, Option<&str>)> {
         (1..=self.types.len() as TypeId).filter_map(|id| Some((id, self.name(id)?, self.inverse_name(id))))

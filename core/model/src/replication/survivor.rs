@@ -14,8 +14,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{FailoverLog, Relation, ShardPosition};
-use crate::load::LoadStatus;
 use crate::{ShardId, Version};
+
+const MAX_EARLIER: usize = 8;
 
 /// The intact copy from which a shard was first recovered since the last repair. It is stored, from format 14 on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,8 +25,10 @@ pub struct Survivor {
     pub end: ShardPosition,
     /// The terms before that.
     pub terms: FailoverLog,
-    /// A bulk load writes both sides of a link with no delivery.
-    pub load: LoadStatus,
+    /// The same of the copies from which the last few earlier histories began.
+    pub earlier: Vec<(ShardPosition, FailoverLog)>,
+    /// The number of the last bulk load, which writes both sides of a link with no delivery. `None` if the copy has only a part of one.
+    pub load: Option<u64>,
     /// The position of the last delivery from each shard that has made one. A cursor of an old format has none.
     pub deliveries: BTreeMap<ShardId, Option<ShardPosition>>,
 }
@@ -40,19 +43,35 @@ pub struct Outdated {
 }
 
 impl Survivor {
+    /// What the next survivor keeps of this one.
+    pub fn into_earlier(mut self) -> Vec<(ShardPosition, FailoverLog)> {
+        self.earlier.insert(0, (self.end, self.terms));
+        self.earlier.truncate(MAX_EARLIER);
+        self.earlier
+    }
+
     /// Compares this copy of the shard `own` with another shard's, for the links that `own` orders. Returns `None` if they show nothing.
     pub fn compare(&self, own: ShardId, other: &Survivor) -> Option<Outdated> {
         let relation = match other.deliveries.get(&own) {
-            Some(&position) => self.terms.relation(&self.end, &position?),
+            Some(&position) => self.relation(&position?),
             None => Relation::Reached,
         };
         match relation {
-            _ if self.load != other.load || self.load.phase.is_closed() => None,
+            _ if self.load.is_none() || self.load != other.load => None,
             Relation::Reached => Some(Outdated { is_ordering: false, end: other.end.version }),
             Relation::NotReached | Relation::Diverged => {
                 Some(Outdated { is_ordering: true, end: self.end.version })
             }
             Relation::Obsolete | Relation::Forgotten => None,
+        }
+    }
+
+    /// If an earlier recovery has lost the delivery, nothing shows whether this copy is from after its repair.
+    fn relation(&self, delivery: &ShardPosition) -> Relation {
+        let has_kept = |(end, terms): &(_, FailoverLog)| terms.relation(end, delivery) == Relation::Reached;
+        match self.terms.relation(&self.end, delivery) {
+            Relation::Obsolete if self.earlier.iter().any(has_kept) => Relation::Reached,
+            relation => relation,
         }
     }
 
@@ -89,8 +108,9 @@ mod tests {
     fn the_ordering_copy_is_outdated_only_if_the_other_has_had_a_delivery_that_it_lacks() {
         let mut terms = FailoverLog::default();
         terms.end_term(1, 100, Format::BOUNDED);
+        let earlier = vec![(position(3, 1, 40), FailoverLog::default())];
         let ordering =
-            Survivor { end: position(5, 2, 300), terms, load: LoadStatus::default(), deliveries: [].into() };
+            Survivor { end: position(5, 2, 300), terms, earlier, load: Some(0), deliveries: [].into() };
         let is_outdated = |delivery| {
             let other = Survivor { deliveries: [(0, delivery)].into(), ..ordering.clone() };
             ordering.compare(0, &other).map(|outdated| outdated.is_ordering)
@@ -102,6 +122,8 @@ mod tests {
             (5, 2, 301, Some(true)),
             (6, 3, 400, Some(true)),
             (4, 1, 50, None),
+            (3, 1, 40, Some(false)),
+            (3, 1, 41, None),
         ] {
             assert_eq!(
                 is_outdated(Some(position(history, nonce, version))),
@@ -118,7 +140,7 @@ mod tests {
                 "{nonce}"
             );
         }
-        let loaded = Survivor { load: LoadStatus { number: 1, ..ordering.load }, ..ordering.clone() };
+        let loaded = Survivor { load: Some(1), ..ordering.clone() };
         assert_eq!([&ordering, &loaded].map(|other| ordering.compare(0, other).is_some()), [true, false]);
     }
 }

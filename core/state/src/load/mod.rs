@@ -50,6 +50,12 @@ struct LoadCursor {
 }
 
 impl LoadState {
+    /// The number of the last load that has changed the items, unless the shard may have only a part of one.
+    pub fn last_whole(&self) -> Option<u64> {
+        (!self.status.phase.is_closed() && self.status.phase != Phase::Incomplete)
+            .then_some(self.opened.number)
+    }
+
     /// The TTLs of a load's objects must not run down before anyone can read those. From format 12 on, a load that has brought no
     /// TTL does not delay those of the shard's other objects.
     pub fn stops_age(&self, format: Format) -> bool {

@@ -113,7 +113,7 @@ pub async fn merge(
     query: Conditional,
     RawBody(patch): RawBody,
 ) -> Result<Response> {
-    let command = Command::new("OBJ.MERGE").word(id).word(patch.get());
+    let command = Command::new("OBJ.MERGE").word(id).word(Box::<str>::from(patch).into_string());
     Ok(write(follower, command, query).await?.found_or_not("object"))
 }
 

@@ -40,3 +40,28 @@ fn a_consumer_gets_through_large_entries_on_many_shards() -> Checked {
     }
     Ok(())
 }
+
+/// The second shard has no entries, and so is answered at once. The pages of the first wait in a queue for longer than a second.
+#[test]
+fn no_consumer_gets_nil_while_its_page_waits_behind_those_of_others() -> Checked {
+    let mut setup = Setup { workers: 1, ..Setup::standard(1, Survive::Nothing) };
+    setup.spec.shards = 2;
+    let (mut cluster, _) = start_cluster(setup)?;
+    cluster.stop_modelling();
+    let client = cluster.connect(HOME.follower);
+    for id in Vec::from_iter(cluster.ids_on(0).take(40)) {
+        let write = cluster.send_words(client, &["OBJ.PUT", &id.to_string(), "post", &"x".repeat(100_000)]);
+        assert_eq!(cluster.reply(write)?.code(), None);
+    }
+    cluster.run_for(3 * SECOND)?;
+
+    let reads = Vec::from_iter((0..250).map(|_| {
+        let consumer = cluster.connect(HOME.follower);
+        cluster.send_words(consumer, &["XREAD", "STREAMS", "changes:0", "changes:1", "0", "0"])
+    }));
+    for read in reads {
+        let reply = cluster.reply(read)?;
+        assert!(reply.code() == Some("OVERLOADED") || matches!(reply, Reply::Array(_)), "{reply:?}");
+    }
+    Ok(())
+}

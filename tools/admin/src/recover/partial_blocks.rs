@@ -416,7 +416,12 @@ async fn patiently<T, E: Into<anyhow::Error>>(ask: impl Future<Output = Result<T
 }
 
 /// Returns a page that has rows, or else is from a replica that has reached `version`.
-async fn page(client: &Client, shard: ShardId, after: FeedId, version: Version) -> Result<RowPage> {
+pub(super) async fn page(
+    client: &Client,
+    shard: ShardId,
+    after: FeedId,
+    version: Version,
+) -> Result<RowPage> {
     patiently(async {
         loop {
             let reply: Vec<u8> = client.call(cmd("SHARD.CHANGES").arg(shard).arg(after.to_string())).await?;

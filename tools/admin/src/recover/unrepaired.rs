@@ -7,13 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_client::Client;
+use liana_model::catalog::{Catalog, LinkType};
 use liana_model::cluster::{Repair, Topology};
+use liana_model::feed::FeedId;
 use liana_model::format::Format;
 use liana_model::format::Formats;
 use liana_model::history::HistoryId;
-use liana_model::{Id, ShardId};
+use liana_model::{Id, ShardId, Version};
 use redis::{Value, cmd};
 
+use super::partial_blocks::page;
 use crate::reconfigure::session::Session;
 
 const CONCURRENT_QUESTIONS: usize = 64;
@@ -21,6 +24,7 @@ const CONCURRENT_QUESTIONS: usize = 64;
 /// A repair of all links that has begun.
 pub struct LinkRepair {
     config: Topology,
+    catalog: Catalog,
     covers: Repair,
 }
 
@@ -50,10 +54,16 @@ impl LinkRepair {
         histories: BTreeSet<(ShardId, HistoryId)>,
         client: &Client,
     ) -> Result<LinkRepair> {
-        let catch_up = cmd("SHARD.RESERVE").arg(config.catalog_shard()).arg(0).take();
-        let types: Vec<(String, Option<String>)> = client.call_after(&catch_up, &cmd("LINK.TYPES")).await?;
-        let types = types.into_iter().filter_map(|(name, inverse)| inverse.and(Some(name))).collect();
-        Ok(LinkRepair { config, covers: Repair { histories, types } })
+        let shard = config.catalog_shard();
+        let (_, version, _): (Value, Version, Value) =
+            client.call(cmd("SHARD.RESERVE").arg(shard).arg(0)).await?;
+        let catalog = Catalog::decode(&page(client, shard, FeedId::end_of(version), version).await?.catalog);
+        Ok(LinkRepair { covers: Repair::new(histories, &catalog, config.format()), config, catalog })
+    }
+
+    /// The link types from before any link was read.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
     }
 
     /// Must be called only once every link agrees with its inverse.
@@ -86,11 +96,13 @@ impl Recoveries {
 
     /// Whether this list's side of a link is right, if the side of `other` differs. Every write of a link reaches both sides before it is
     /// acknowledged. So a shard that has lost nothing is at least as new as a recovered one, once the outboxes have drained.
-    pub fn prevails(&self, (id, kind): (Id, &str), other: Id) -> bool {
+    pub fn prevails(&self, (id, kind): (Id, &str), other: Id, catalog: &Catalog) -> bool {
         let shard = self.config.shard_of(id);
-        // The last repair has seen no list of a type that the catalog lacked.
+        let has_seen = |kind: LinkType| {
+            self.config.last_repair().has_seen(kind.id, catalog.name_if_below_reserve(kind.id))
+        };
         let is_covered =
-            !self.histories.contains_key(&shard) || self.config.last_repair().types.contains(kind);
+            !self.histories.contains_key(&shard) || catalog.find(kind.as_bytes()).is_some_and(has_seen);
         is_covered && !self.awaits_repair(shard) && self.awaits_repair(self.config.shard_of(other))
     }
 

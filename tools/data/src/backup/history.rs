@@ -96,6 +96,18 @@ impl History {
                     break;
                 }
             }
+            // A full backup names the types from the end of its copying. Only the catalog's later changes tell which the moment had.
+            while part == history.part_of(history.manifest.shards)
+                && history
+                    .manifest
+                    .link_types
+                    .keys()
+                    .any(|name| history.catalog.find(name.as_bytes()).is_none())
+                && let Some((_, mut body)) = segments.try_next().await?
+            {
+                body.changes.retain(|&(shard, _)| shard == history.manifest.shards);
+                history.add(body.changes, body.catalog.as_deref())?;
+            }
         }
         history.last_seen = history.find_last_seen(reach)?;
         Ok(history)

@@ -17,6 +17,7 @@ use anyhow::Result;
 use futures_util::future::{try_join, try_join_all};
 use liana_admin::recover::Recoveries;
 use liana_client::{Count, Error, Link, Session, item};
+use liana_model::catalog::Catalog;
 use redis::{Value, cmd};
 
 use super::findings::Findings;
@@ -120,8 +121,10 @@ async fn repair_all(
         let later_sides = survivors.later_sides(cluster, differences, recoveries).await?;
         let repairs = links.iter().zip(watches).map(|((pair, readings), watches)| {
             let reading = &readings[readings.len() - 1];
-            let kept =
-                later_sides.get(pair).copied().unwrap_or_else(|| side_to_keep(pair, reading, recoveries));
+            let kept = later_sides
+                .get(pair)
+                .copied()
+                .unwrap_or_else(|| side_to_keep(pair, reading, recoveries, &survivors.catalog));
             repair(cluster, pair, reading, kept, watches, findings)
         });
         let mut are_settled = try_join_all(repairs).await?.into_iter();
@@ -150,8 +153,14 @@ async fn watch(cluster: &Cluster, pair: &LinkPair, conditions: ConditionArgs) ->
 
 /// For a link of which the copies show nothing. If only one side has been recovered, the other is right. Otherwise, keeping the link is
 /// the choice that destroys nothing. If both sides exist, the side with the later time is kept.
-fn side_to_keep(LinkPair(lists): &LinkPair, reading: &Reading, recoveries: &Recoveries) -> usize {
-    let prevails = |&side: &usize| recoveries.prevails((lists[side].0, &lists[side].1), lists[1 - side].0);
+fn side_to_keep(
+    LinkPair(lists): &LinkPair,
+    reading: &Reading,
+    recoveries: &Recoveries,
+    catalog: &Catalog,
+) -> usize {
+    let prevails =
+        |&side: &usize| recoveries.prevails((lists[side].0, &lists[side].1), lists[1 - side].0, catalog);
     let [first, second] = values(reading).map(|value| value.map(|(time, _)| time));
     (0..2).find(prevails).unwrap_or(usize::from(second >= first))
 }

@@ -10,7 +10,6 @@ use anyhow::Result;
 use liana_admin::recover::Recoveries;
 use liana_client::{Error, Id, Version};
 use liana_model::Key;
-use liana_model::catalog::Catalog;
 use liana_model::feed::{FeedChange, FeedId};
 use liana_model::feed_row::{self, Mark};
 
@@ -19,60 +18,46 @@ use crate::cluster::{Cluster, Shard};
 
 const FIRST_LOOK_BACK_US: u64 = 1_000_000;
 
-/// The links between two shards that one of them has changed since some moment.
-pub struct ChangedLinks {
-    links: HashSet<(Key, Id)>,
-    catalog: Catalog,
-}
+/// One shard's sides of its links with another, each by its list and its id2.
+pub type ChangedLinks = HashSet<(Key, Id)>;
 
-impl ChangedLinks {
-    /// Covers all that `sender` has delivered above the version `kept`. Returns `None` if the feed does not reach back so far.
-    pub async fn read(
-        cluster: &Cluster,
-        [sender, receiver]: [Shard; 2],
-        kept: Version,
-        recoveries: &Recoveries,
-    ) -> Result<Option<ChangedLinks>> {
-        let mut end = match settle(cluster, receiver).await {
-            // The shard keeps no change feed.
-            Err(error) if matches!(error.downcast_ref(), Some(Error::Invalid(_))) => return Ok(None),
-            settled => settled?.version,
-        };
-        let (mut links, mut look_back, mut is_covered) = (HashSet::new(), FIRST_LOOK_BACK_US, false);
-        while !is_covered {
-            let start = end.min(kept).saturating_sub(look_back);
-            let mut after = if start == 0 { FeedId::default() } else { FeedId::end_of(start) };
-            while after < FeedId::end_of(end) {
-                let page = page(cluster, receiver, after, end).await?;
-                if page.is_trimmed {
-                    return Ok(None);
-                }
-                for (version, row) in &page.rows {
-                    let (entries, trailer) = feed_row::decode_with_trailer(*version, row)?;
-                    is_covered |= trailer.marks.iter().any(
+/// Covers all that `sender` has delivered above the version `kept`. Returns `None` if the feed does not reach back so far.
+pub async fn changed_links(
+    cluster: &Cluster,
+    [sender, receiver]: [Shard; 2],
+    kept: Version,
+    recoveries: &Recoveries,
+) -> Result<Option<ChangedLinks>> {
+    let mut end = match settle(cluster, receiver).await {
+        // The shard keeps no change feed.
+        Err(error) if matches!(error.downcast_ref(), Some(Error::Invalid(_))) => return Ok(None),
+        settled => settled?.version,
+    };
+    let (mut links, mut look_back, mut is_covered) = (HashSet::new(), FIRST_LOOK_BACK_US, false);
+    while !is_covered {
+        let start = end.min(kept).saturating_sub(look_back);
+        let mut after = if start == 0 { FeedId::default() } else { FeedId::end_of(start) };
+        while after < FeedId::end_of(end) {
+            let page = page(cluster, receiver, after, end).await?;
+            if page.is_trimmed {
+                return Ok(None);
+            }
+            for (version, row) in &page.rows {
+                let (entries, trailer) = feed_row::decode_with_trailer(*version, row)?;
+                is_covered |= trailer.marks.iter().any(
                         |(_, mark)| matches!(*mark, Mark::Inverse(from, version) if from == sender && version <= kept),
                     );
-                    links.extend(entries.into_iter().filter_map(|entry| match entry.change {
-                        FeedChange::Link { list, id2, .. } | FeedChange::Unlink { list, id2 } => {
-                            (recoveries.shard_of(id2) == sender).then_some((list, id2))
-                        }
-                        FeedChange::Put { .. } | FeedChange::Delete { .. } => None,
-                    }));
-                }
-                after = page.next;
+                links.extend(entries.into_iter().filter_map(|entry| match entry.change {
+                    FeedChange::Link { list, id2, .. } | FeedChange::Unlink { list, id2 } => {
+                        (recoveries.shard_of(id2) == sender).then_some((list, id2))
+                    }
+                    FeedChange::Put { .. } | FeedChange::Delete { .. } => None,
+                }));
             }
-            is_covered |= start == 0;
-            (end, look_back) = (start, look_back.saturating_mul(2));
+            after = page.next;
         }
-        let catalog =
-            Catalog::decode(&page(cluster, cluster.shards.end, FeedId::default(), 0).await?.catalog);
-        Ok(Some(ChangedLinks { links, catalog }))
+        is_covered |= start == 0;
+        (end, look_back) = (start, look_back.saturating_mul(2));
     }
-
-    /// Whether this side of a link is known not to have been changed.
-    pub fn lacks(&self, id1: Id, kind: &str, id2: Id) -> bool {
-        self.catalog
-            .find(kind.as_bytes())
-            .is_some_and(|kind| !self.links.contains(&(Key::list(id1, kind.id), id2)))
-    }
+    Ok(Some(links))
 }

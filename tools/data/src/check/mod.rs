@@ -56,7 +56,10 @@ pub fn run(args: Args) -> Result<()> {
         let progress = Progress::new(count as u64 + 1);
         let findings = Findings::new(&progress);
         let repair = if args.repair { Some(LinkRepair::begin(&cluster.client).await?) } else { None };
-        let survivors = if args.repair { Some(Survivors::new(cluster).await?) } else { None };
+        let survivors = match &repair {
+            Some(repair) => Some(Survivors::new(cluster, repair.catalog().clone()).await?),
+            None => None,
+        };
         let repairs = survivors.as_ref().map(|survivors| Repairs { conditions: args.conditions, survivors });
         let (matcher, rows) = compare(cluster, &findings, &progress).await?;
         // The links can agree although some replica is down.

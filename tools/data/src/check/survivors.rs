@@ -7,11 +7,13 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_admin::recover::Recoveries;
 use liana_client::Version;
+use liana_model::Key;
+use liana_model::catalog::Catalog;
 use liana_model::history::HistoryId;
 use liana_model::survivor::{Outdated, Survivor};
 use redis::{Value, cmd};
 
-use super::lost_deliveries::ChangedLinks;
+use super::lost_deliveries::{ChangedLinks, changed_links};
 use super::matcher::LinkPair;
 use crate::cluster::{Cluster, Shard};
 
@@ -26,6 +28,7 @@ pub struct Difference<'p> {
 /// What a repair has learnt of the recovered copies.
 pub struct Survivors {
     before_scan: Recoveries,
+    pub catalog: Catalog,
     /// By the shard that orders a link, and the other. A repair has many rounds, and a feed takes long to read.
     evidence: RefCell<HashMap<[Shard; 2], Evidence>>,
 }
@@ -42,8 +45,12 @@ enum Evidence {
 
 impl Survivors {
     /// Must be called before any link is read.
-    pub async fn new(cluster: &Cluster) -> Result<Survivors> {
-        Ok(Survivors { before_scan: Recoveries::fetch(&cluster.client).await?, evidence: RefCell::default() })
+    pub async fn new(cluster: &Cluster, catalog: Catalog) -> Result<Survivors> {
+        Ok(Survivors {
+            before_scan: Recoveries::fetch(&cluster.client).await?,
+            catalog,
+            evidence: RefCell::default(),
+        })
     }
 
     /// Returns the side to keep, for each link of which the copies show it.
@@ -74,7 +81,9 @@ impl Survivors {
             let has_other_lost = match &self.evidence.borrow()[&shards_of(pair)] {
                 Evidence::None => false,
                 Evidence::NothingLost => true,
-                Evidence::Lost(changed) => changed.lacks(lists[other].0, &lists[other].1, lists[ordering].0),
+                Evidence::Lost(changed) => self.catalog.find(lists[other].1.as_bytes()).is_some_and(|kind| {
+                    !changed.contains(&(Key::list(lists[other].0, kind.id), lists[ordering].0))
+                }),
                 Evidence::Outdated(copy) => {
                     let side = if copy.is_ordering { ordering } else { other };
                     outdated_sides.extend(has_link[side].then_some((pair, side, copy.end)));
@@ -109,8 +118,7 @@ async fn gather_evidence(
         Some(copy) if now.awaits_repair(other) => Evidence::Outdated(copy),
         Some(Outdated { is_ordering: false, .. }) => Evidence::NothingLost,
         Some(Outdated { is_ordering: true, .. }) => {
-            let changed =
-                ChangedLinks::read(cluster, shards, own.last_shared(ordering, &others), now).await?;
+            let changed = changed_links(cluster, shards, own.last_shared(ordering, &others), now).await?;
             changed.map_or(Evidence::None, Evidence::Lost)
         }
     })

@@ -94,6 +94,7 @@ fn a_configs_lineage_its_absent_and_slow_nodes_and_its_last_repair_are_frozen() 
     let repair = Repair {
         histories: [(1, history.recovered(NOON_US + 1_000_000))].into(),
         types: ["follows".into()].into(),
+        highest_type: None,
     };
     let config = edited.after_repair(&edited, &repair).unwrap().committed_at(position).unwrap();
 

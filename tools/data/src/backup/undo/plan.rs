@@ -64,6 +64,9 @@ pub struct Planned {
     /// The item at the window's start.
     pub earlier: Option<(Earlier, Stashed)>,
     earlier_value: Value,
+    /// The log entry in which one of the window's expiries has deleted a link that a client had written after the window. The
+    /// earlier state is then the one that the expiry found, and includes those writes.
+    expired_in: Option<u64>,
     /// The earlier state is not certain.
     guess: Option<Box<Guess>>,
     present_value: Value,
@@ -207,8 +210,10 @@ impl Plan {
 
     /// Takes the next event of a data shard. A write from after the window can precede a block's part from within it.
     pub fn note(&mut self, shard: Shard, event: &Event) {
-        let (is_later, is_in_window) =
-            (self.window.precedes(shard, event), self.window.contains(shard, event));
+        let expired_in = item_named_by(event).and_then(|item| self.items.get(&item)?.expired_in);
+        let is_later =
+            self.window.precedes(shard, event) && expired_in.is_none_or(|index| index <= event.index);
+        let is_in_window = self.window.contains(shard, event);
         let shard = usize::from(shard);
         self.present_ages[shard] = event.age.map_or(self.present_ages[shard], Age::from);
         self.expiring_links.note(event, is_later);
@@ -228,7 +233,7 @@ impl Plan {
                     }
                 }
                 if is_later && matches!(change, FeedChange::Put { .. } | FeedChange::Link { .. }) {
-                    self.note_use(item_of(change));
+                    self.note_use(item_of(change), is_undo);
                 }
                 if is_later
                     && let FeedChange::Link { list, id2, .. } = *change
@@ -248,9 +253,9 @@ impl Plan {
                 }
             }
             What::Mark(Mark::Unchanged(key, id2)) if is_later => {
-                self.watched_links.remove(&(key, id2));
+                let is_undo = self.watched_links.remove(&(key, id2));
                 self.items.entry((key, id2)).and_modify(|planned| planned.is_named_since = true);
-                self.note_use((key, id2));
+                self.note_use((key, id2), is_undo);
             }
             What::Mark(Mark::Undoing(list, id2)) if is_later => {
                 // Both sides of a link from an id to itself are saved.
@@ -308,9 +313,10 @@ impl Plan {
         self.linked_since.contains(&id) || self.expiring_links.has_been_found(id)
     }
 
-    fn note_use(&mut self, item: Item) {
+    /// A link that an undo has brought back needs its keys' records like any other, but would have expired with its object.
+    fn note_use(&mut self, item: Item, is_undo: bool) {
         for id in ids_of(item) {
-            if id >= FIRST_HASHED_ID || self.had_deadline(id) {
+            if id >= FIRST_HASHED_ID || (!is_undo && self.had_deadline(id)) {
                 self.used_since.insert(id);
             }
         }
@@ -413,6 +419,7 @@ impl Plan {
                 (self.verdict(item) == Verdict::Undo, planned.present_value.hash.is_some());
             let lists = sides_of(item, &self.catalog).map(|(list, _)| list);
             match planned.earlier {
+                Some(_) if planned.expired_in.is_some() => with_new_link.extend(lists),
                 Some(_) if planned.is_brought_back || (is_undone && !is_present) => refilled.extend(lists),
                 None if is_present && !is_undone => with_new_link.extend(lists),
                 _ => {}
@@ -453,7 +460,28 @@ fn changed_items(
     let mut items = BTreeMap::<Item, Planned>::new();
     // The items with a change that is to stay, and whether the last late write has removed a link that has only the window's.
     let (mut kept, mut moves_mistake) = (HashSet::new(), false);
+    // For the links that an expiry may take: the last value since the window's start, and whether a write after its end has named it.
+    let mut before_expiry = HashMap::<Item, (Option<(Value, u64, Stashed)>, bool)>::new();
     slice.events(|event| {
+        if let Some(item) = item_named_by(&event)
+            && !item.0.is_object()
+            && ids_of(item).any(|id| window.has_expiry_of(id))
+            && !window.from.has_made(slice.shard, &event)
+        {
+            let (last, is_named) = before_expiry.entry(item).or_default();
+            if let What::Change { change: change @ FeedChange::Link { time, data, .. }, .. } = &event.what {
+                *last = Some((Value::of(change, None), *time, stash.put(data)?));
+            }
+            if *is_named && window.is_of_expiry(slice.shard, &event) {
+                let planned = items.entry(item).or_default();
+                planned.expired_in = Some(event.index);
+                if let Some((value, time, data)) = *last {
+                    (planned.earlier_value, planned.earlier) =
+                        (value, Some((Earlier::Link { time: Some(time) }, data)));
+                }
+            }
+            *is_named |= window.precedes(slice.shard, &event);
+        }
         moves_mistake &= !matches!(event.what, What::Mark(Mark::Redo(_)));
         let What::Change { change, is_redone, .. } = &event.what else { return Ok(()) };
         let item @ (key, _) = item_of(change);
@@ -493,7 +521,11 @@ fn changed_items(
         return Ok(items);
     }
     let guesses = moment.rows(slice, |kind, row| {
-        if let Some(planned) = moment.item_of_row(kind, &row).and_then(|item| items.get_mut(&item)) {
+        if let Some(planned) = moment
+            .item_of_row(kind, &row)
+            .and_then(|item| items.get_mut(&item))
+            .filter(|it| it.earlier.is_none())
+        {
             planned.earlier_value = Value::of_row(kind, &row, moment.ages[usize::from(slice.shard)].moment);
             planned.is_of_type |= matches!(row, Row::Object { .. }) && is_wanted(kind.as_bytes());
             let earlier = match row {
@@ -514,6 +546,15 @@ fn changed_items(
         (!is_guard || planned.earlier.is_some()) && (planned.is_of_type || concerns_others)
     });
     Ok(items)
+}
+
+/// The item that the event changes, or that its write has left as it was.
+fn item_named_by(event: &Event) -> Option<Item> {
+    match event.what {
+        What::Change { ref change, .. } => Some(item_of(change)),
+        What::Mark(Mark::Unchanged(key, id2)) => Some((key, id2)),
+        _ => None,
+    }
 }
 
 /// An object's id, or a link's two.

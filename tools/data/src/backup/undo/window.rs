@@ -82,8 +82,13 @@ impl Window {
         !self.to.has_decided(event) && !self.is_of_expiry(shard, event)
     }
 
+    /// Whether one of the window's expiries purges the links of this id.
+    pub fn has_expiry_of(&self, id: Id) -> bool {
+        self.expiries.contains_key(&id)
+    }
+
     /// The clients' plain writes in the expiry's log entry have its origin too, but its purge deletes links only in later ones.
-    fn is_of_expiry(&self, shard: Shard, event: &Event) -> bool {
+    pub fn is_of_expiry(&self, shard: Shard, event: &Event) -> bool {
         let purge_of = |id| self.expiries.get(&id).filter(|it| it.0 == event.origin).map(|it| it.1);
         match event.what {
             What::Change { change: FeedChange::Delete { id, .. }, .. } | What::Mark(Mark::Expired(id)) => {

@@ -29,7 +29,9 @@ pub fn choose<const N: usize>(
     let unused = || (0..names.len()).filter(|&index| !chosen.contains(&index) && !is_other_part(index));
     for guess in by_position {
         // A join table often has a key of its own, before the two that it joins.
-        let is_own_key = N > 1 && is_named_like_a_key(&names[guess]) && unused().next().is_some();
+        let is_own_key = N > 1
+            && (is_named_like_a_key(&names[guess]) || numbers_rows(&names[guess]))
+            && unused().next().is_some();
         let has_rival = unused().any(|index| is_rival(&names[index], &names[guess]));
         ensure!(
             !(is_own_key || has_rival || is_other_part(guess)),
@@ -40,17 +42,36 @@ pub fn choose<const N: usize>(
     Ok(chosen)
 }
 
-/// Whether a table's own key goes by this name. A data frame's row numbers have none.
+/// Whether a table's own key goes by this name.
 fn is_named_like_a_key(name: &str) -> bool {
-    ["id", "_id", "pk", "rowid", ""].iter().any(|key| is_same_name(name, key))
+    ["id", "_id", "pk", "rowid"].iter().any(|key| is_same_name(name, key))
+}
+
+/// Whether a data frame, a spreadsheet or a query gives this name to its row numbers. Digits and signs do not count, so that covers
+/// `Unnamed: 0`, `level_0`, `...1`, `#` and no name at all. A file without a header has only numbers for names.
+fn numbers_rows(name: &str) -> bool {
+    let letters = String::from_iter(name.chars().filter(|letter| letter.is_alphabetic()));
+    let names = [
+        "",
+        "unnamed",
+        "index",
+        "idx",
+        "level",
+        "indexlevel",
+        "rownum",
+        "rownumber",
+        "rownames",
+        "rownr",
+        "no",
+        "nr",
+    ];
+    name.parse::<u64>().is_err() && names.iter().any(|known| is_same_name(&letters, known))
 }
 
 fn is_rival(name: &str, guess: &str) -> bool {
     // `postid` cannot be told from `paid`, unless the guess shows that the header joins its words so.
     let is_joined = |name: &str| name.to_ascii_lowercase().ends_with("id") && !is_named_like_an_id(name);
-    is_named_like_an_id(name)
-        || (is_named_like_a_key(name) && !name.is_empty())
-        || (is_joined(name) && is_joined(guess))
+    is_named_like_an_id(name) || is_named_like_a_key(name) || (is_joined(name) && is_joined(guess))
 }
 
 /// Whether the name's last word is `id`, as in `post_id`, `Post ID` and `postId`.
@@ -102,6 +123,12 @@ mod tests {
             ("_id,follower,followed", None, None),
             ("pk,follower,followed", None, None),
             (",follower,followed", None, None),
+            ("Unnamed: 0,source,target", None, None),
+            ("index,source,target", None, None),
+            ("...1,source,target", None, None),
+            ("source,target,index", None, Some([0, 1])),
+            ("row,column,weight", None, Some([0, 1])),
+            ("1,2,3", None, Some([0, 1])),
             ("follower,followed,", None, Some([0, 1])),
             ("like_id,user_id,post_id", None, None),
             ("time,follower,followed", Some(0), None),

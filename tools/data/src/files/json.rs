@@ -160,10 +160,21 @@ impl<'l> Fields<'l> {
 
     /// The names of the fields, without those that an export writes about an object.
     fn content(&self, columns: &Columns) -> impl Iterator<Item = &str> {
-        let may_be_exported = columns.metadata != Some(false);
+        let (may_be_exported, unused) = (columns.metadata != Some(false), self.unused_data_field());
         let fields =
             self.0.iter().filter(move |(name, value)| !(may_be_exported && is_metadata(name, value)));
-        fields.map(|(name, _)| name.as_str())
+        fields
+            .map(|(name, _)| name.as_str())
+            .filter(move |name| !unused.is_some_and(|unused| is_same_name(name, unused)))
+    }
+
+    /// A tool for tables gives every line of an export both fields for the data, and makes one of them null.
+    fn unused_data_field(&self) -> Option<&'static str> {
+        match (self.json("data")?, self.json(BASE64)?) {
+            (_, "null") => Some(BASE64),
+            ("null", _) => Some("data"),
+            _ => None,
+        }
     }
 
     /// The version that an export has given the object.
@@ -234,7 +245,11 @@ impl<'l> Fields<'l> {
     }
 
     fn data(&mut self, columns: &Columns) -> Parsed<Vec<u8>> {
-        match (&columns.data, self.take(BASE64)) {
+        let is_binary =
+            |name: &str| is_same_name(name, "data") && self.json(name).is_none_or(|it| it == "null");
+        let has_base64 = self.json(BASE64).is_some_and(|it| it != "null");
+        let named = columns.data.as_ref().filter(|name| !(has_base64 && is_binary(name)));
+        match (named, self.take(BASE64)) {
             (Some(name), _) => self.require(name),
             (None, Some(text)) => {
                 BASE64_STANDARD.decode(text?).map_err(|_| format!("{BASE64} is not base64"))

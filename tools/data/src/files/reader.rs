@@ -478,6 +478,8 @@ mod tests {
         for (text, expected) in [
             (r#"{"id":"7","version":"3","ttl_ms":500,"data":"x"}"#, &expiring),
             (r#"{"id":7,"version":1798776000000001,"ttl_ms":500.0,"data_base64":"eA=="}"#, &expiring),
+            (r#"{"id":7,"ttl_ms":500,"data":null,"data_base64":"eA=="}"#, &expiring),
+            (r#"{"id":7,"data":"x","data_base64":null}"#, &object(7, "x")),
             ("id,data,ttl_ms\n7,x,500", &expiring),
             ("TTL_MS;Id;Data;\n500;7;x;", &expiring),
             (r#"{"id":"7","version":"3","ttl_ms":null,"data":"x"}"#, &object(7, "x")),

@@ -60,6 +60,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [When a follower is behind: serve stale data, refuse, or wait](serving-stale-data.md): where promises 4, 7 and 8 conflict. Superseded.
 - [Refused reads in a network partition that follows another fault](partition-after-a-fault.md): five causes of refusing a read that could have been answered. Superseded.
 - [A single rule for choosing a follower's source](source-selection-rule.md): what replaced the three entries above, and how the two designs compare.
+- [Shedding for each bottleneck, and only while it is full](bottlenecks.md): why stolen time, a slow disk and one slow leader no longer shed everybody.
 - [Reads while the links between regions lose packets](lossy-links.md): why followers left their region, and how their misses now stay in it.
 - [Limiting the bytes that are sent to a replica that is catching up](catching-up.md): Raft limits messages and not bytes, so a returning replica stalled the healthy leaders.
 - [Keeping the Raft log for as long as a member lacks it](log-retention.md): up to an hour while a leader is away, and almost nothing otherwise.

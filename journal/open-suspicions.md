@@ -20,7 +20,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - In the check's run of an hour, 16 writes failed 5 to 6 s after a cut of 330 s had healed. It was not traced.
 - While 15 nodes were rolled and their regions' copies changed, about 1% of renders and 0.4% of writes failed. It was not traced.
 - A paused `liana backup` in `tools_under_faults` once died with no output. It did not recur in 16 runs.
-- On real hosts with much steal time, followers [shed hits as `saturated`](where-the-time-goes.md#what-stands-in-the-way) while they used a fifth of their cores.
 - An import once refused a headerless TSV export whose first row's data had a newline, and asked for `--quoted true`.
 - After a restore, an expired object's links often outlived it by about 10 s. By reading, a `PurgeDelete` names the version of the last inverse write from the link's shard, and after a load there has been none. So it is declined, and sent again after `PURGE_RESEND`. No promise bounds that time.
 - By reading, a bulk load is refused while [a replica that has left](bugs/departed-replica-keeps-leader-unready.md#what-is-left) is kept beside a superseded copy.
@@ -53,7 +52,7 @@ These come from [one run on 534 cores](large-leaders.md#five-regions-on-534-core
 - **Followers answered `OVERLOADED` for over 30 s with no fault in their region**, at 252,000 renders a second, and `liana verify` found [convergence violated](../docs/results/machines/scarce-servers/8bc01bd3/verify-4200.txt) 4,731 times. The five cases that it printed were refusals, and no read was stale for over a second.
   In São Paulo two leaders lost 60% of their time, and the third had 3.7 idle cores and a disk at a quarter of its limit. The followers shed 2.5 million reads as `misses`. With three leaders, a third of the shards have both copies on the starved two.
 - **Those followers refused writes too**, 55,000 in two regions. One probe's writes paused for 31 s, although no write found its shard without a primary.
-- Followers still shed as `saturated` while their processes use a sixth of their cores: a quarter of what was shed at 600,000 renders a second. [The guess](where-the-time-goes.md#what-stands-in-the-way) is still that stolen time counts as work.
+- Stops of one machine have since reproduced [shedding for stolen time](bugs/stolen-time-sheds-renders.md), and [for another leader](bugs/slow-leader-sheds-for-all.md), and both are fixed. No run on such hosts has shown whether that was all. A leader that lacks the time for its own shards is still shed, as it should be.
 - **The controller never settles on such hosts.** The config changed 290 times in 21 minutes (255 at 3f0fbc8e), with up to 68 of 121 shards moving at once. Machines were found slow, cleared and found slow again within a minute. Once `liana status` showed three shards without a primary, before any fault.
 
 ## Scripts that fail on contended cores

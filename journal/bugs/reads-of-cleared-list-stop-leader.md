@@ -1,7 +1,5 @@
 # Reads of a list that was being cleared stopped all of a leader's shards
 
-**Status: fixed in the leader. A follower still sheds during the flood.**
-
 **Found by** an independent test of floods and large lists.
 
 **How it showed.** A list of a million links was being cleared, and its oldest ten were read 1,000 times within a second. Misses on other shards failed for 23 to 29 s, and their writes got `UNKNOWN`.
@@ -18,5 +16,11 @@ To treat every list that is being purged as slow would have missed the lists tha
 **Cost.** Walks of such lists share one thread, so a flood of them is shed. The limit is on each run, so a read of 2,000 links, each behind 1,000 tombstones, still counts as quick until the compaction that it sets off.
 A lone read across 1,100 deleted links also waited behind deep offsets, until such reads got [a thread of their own](short-read-behind-deep-reads.md).
 
-**What remains.** The script held once, and then showed its defect in four runs of four on a busy machine: for the last two seconds of the flood, the follower refused other commands as too busy. Nothing failed after that.
-By reading, the slow lane's late answers raise [the mean wait of misses](../../core/follower/src/overload/miss_wait.rs), by which the follower sheds everyone. They should count only against the connections that asked.
+## The follower then shed other commands
+
+For the last two seconds of the flood, the follower still refused other clients' commands: 47 of 302 in one run. The slow lane's late answers raised the mean wait of misses, by which it shed everyone.
+Now [only fills count](../../core/follower/src/overload/miss_wait.rs) towards a leader's wait, and the script holds. Queries that bypass the cache are charged only to the connections that queue them.
+
+**Test.** `a_leaders_wait_is_that_of_its_fills`.
+
+**Cost.** A flood that has only such queries is not shed until it fills the leader's admission window, or a connection's share of it. A flood that delays the fills is shed as before.

@@ -220,7 +220,7 @@ impl PartitionContext {
     /// Tells the leader that this follower is working, if the leader is of its cell. One partition speaks for all.
     pub fn attend(&mut self, leader: NodeId) {
         if self.partition == 0 && self.local_leaders.takes_attendance(leader) {
-            let keeps_up = self.shared.miss_wait() < HEDGE_AFTER;
+            let keeps_up = self.shared.miss_waits.mean(self.now) < HEDGE_AFTER;
             self.connections.send(leader, &Message::Attendance { keeps_up });
             let has_started_warm =
                 self.now.steady < WARM_START_FOR && self.shared.kept_shards.load(Relaxed) > 0;

@@ -100,6 +100,10 @@ impl Admission {
         self.flows.get(&(client, leader)).map_or(0, |flow| flow.queue.len())
     }
 
+    pub fn has_queue_for(&self, leader: NodeId) -> bool {
+        self.queued_flows(leader) > 0
+    }
+
     /// Whether [`Admission::next`] may have a read.
     pub fn may_have_next(&self) -> bool {
         !self.ready_leaders.is_empty()

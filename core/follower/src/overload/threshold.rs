@@ -11,6 +11,8 @@ const FULL_EXCESS: f32 = 100.0;
 const INTEGRAL_TIME: f32 = 200.0;
 /// Only this much of the excess is integrated, or an old backlog would leave the threshold far too high.
 const MAX_INTEGRATED_EXCESS: f32 = 30.0;
+/// And at least this much, of either sign. A wait that is near the target, and is not due to a queue, would hold the threshold for ever.
+const MIN_INTEGRATED_EXCESS: f32 = 10.0;
 /// Shedding ends when the integral term has stayed this low for [`QUIET_PERIOD`].
 const OFF_LEVEL: f32 = 0.02;
 /// How long there must be no sign of overload before an overload counts as over.
@@ -52,30 +54,36 @@ impl PriorityThreshold {
     }
 
     /// Adjusts the threshold for the longest wait since the last step, which was `elapsed` ago.
-    pub fn step(&mut self, policy: &SheddingPolicy, elapsed: Millis, now: Now) {
+    ///
+    /// Unless the bottleneck `is_full`, a long wait neither starts the shedding nor prolongs it. The proportional term still follows
+    /// it, since a bottleneck that has been relieved too far fills again at once.
+    pub fn step(&mut self, policy: &SheddingPolicy, is_full: bool, elapsed: Millis, now: Now) {
         let wait = std::mem::take(&mut self.wait);
-        if wait >= policy.start_wait {
+        if is_full && wait >= policy.start_wait {
             let unbroken = self.long_waits.filter(|&(_, last)| now.since(last) < policy.max_dip + wait);
             let since = unbroken.map_or(now.steady, |(first, _)| first);
             self.long_waits = Some((since, now.steady));
             self.is_on |= now.since(since) >= policy.start_after;
         }
         if self.is_on {
-            self.adjust(wait as f32 - policy.target_wait as f32, elapsed);
+            let excess = |wait| wait as f32 - policy.target_wait as f32;
+            self.integrate(excess(if is_full { wait } else { 0 }), elapsed);
+            self.level = (self.integral + excess(wait) / FULL_EXCESS).clamp(0.0, 1.0);
         }
-        if !self.is_on || self.integral > OFF_LEVEL || self.level == 1.0 {
+        if !self.is_on || self.integral > OFF_LEVEL || (is_full && self.level == 1.0) {
             self.raised_at = now.steady;
         } else if now.since(self.raised_at) > QUIET_PERIOD {
             *self = PriorityThreshold::default();
         }
     }
 
-    fn adjust(&mut self, excess: f32, elapsed: Millis) {
-        let increment = excess.min(MAX_INTEGRATED_EXCESS) / FULL_EXCESS * elapsed as f32 / INTEGRAL_TIME;
+    fn integrate(&mut self, excess: f32, elapsed: Millis) {
+        let size = excess.abs().clamp(MIN_INTEGRATED_EXCESS, MAX_INTEGRATED_EXCESS);
+        let increment =
+            if excess > 0.0 { size } else { -size } / FULL_EXCESS * elapsed as f32 / INTEGRAL_TIME;
         // Anti-windup: while everything is being refused, a long wait says nothing about the right level.
         if self.level < 1.0 || increment < 0.0 {
             self.integral = (self.integral + increment).clamp(0.0, 1.0);
         }
-        self.level = (self.integral + excess / FULL_EXCESS).clamp(0.0, 1.0);
     }
 }

@@ -12,6 +12,7 @@ use super::state::Session;
 use super::thread_state::ThreadState;
 use crate::job::{FeedJob, JobKind, PartitionJob, error_reply};
 use crate::monitoring::Trace;
+use crate::shared::Shared;
 use crate::timeouts::{BLOCKING_READ_HOLDS_WRITES, READ_TIMEOUT};
 
 const MAX_STARTED: usize = 64;
@@ -32,14 +33,20 @@ impl FeedJob {
 
 impl Session {
     /// Returns false if the session must pause. The command waits for the connection's own writes, which it must show.
-    pub(super) fn read_feed(&mut self, request: FeedRequest, thread: &mut ThreadState) -> bool {
+    pub(super) fn read_feed(
+        &mut self,
+        request: FeedRequest,
+        shared: &Shared,
+        thread: &mut ThreadState,
+    ) -> bool {
         if self.blocked_feed_bytes > thread.pipeline_limits.query_bytes {
             self.backlogged_at = thread.now.steady;
             return false;
         }
         // A reply that has been reserved cannot be filled before its command has been accounted for.
         let is_late = is_late(self.sent_at, thread);
-        if is_late || thread.overload.refuses_background_read(thread.now) {
+        let leaders = shared.sources(request.streams.iter().map(|&(shard, _)| shard));
+        if is_late || thread.overload.refuses_background_read(leaders, thread.now) {
             thread.activity.read_feed(Err(Code::Overloaded));
             self.reply().error(&if is_late { waited_too_long() } else { too_busy() });
             return true;

@@ -16,7 +16,6 @@ use super::input::no_leader_yet;
 use super::multi_block::QueuedBlock;
 use super::new_ids::NewIds;
 use super::newcomer::no_config_yet;
-use super::reads::too_busy;
 use super::state::Session;
 use super::thread_state::ThreadState;
 use crate::shared::NodeView;
@@ -122,7 +121,6 @@ impl Session {
         let mut new_ids = NewIds::default();
         match writes.finish(view.topology(), |placement, once| new_ids.place(placement, once, view, thread)) {
             Err(reason) => _ = self.reply().error(&reason.error(None)),
-            Ok(request) if self.sheds_write(&request, thread) => _ = self.reply().error(&too_busy()),
             Ok(request) if self.may_outlive_its_key(&request) => _ = self.reply().error(&no_leader_yet()),
             Ok(request) => self.submit_write(Box::new(request), blocks_later_reads, new_ids, view, thread),
         }

@@ -8,6 +8,7 @@ use super::thread_state::ThreadState;
 use crate::gate::NEW_COMMAND;
 use crate::job::{JobKind, PartitionJob, ScanJob};
 use crate::reads::TypeScanJob;
+use crate::shared::Shared;
 use crate::timeouts::READ_TIMEOUT;
 
 impl Session {
@@ -19,10 +20,16 @@ impl Session {
     }
 
     /// Returns false if the session must pause for the connection's own writes, which the scan must show.
-    pub(super) fn scan_type(&mut self, request: TypeScanRequest, thread: &mut ThreadState) -> bool {
+    pub(super) fn scan_type(
+        &mut self,
+        request: TypeScanRequest,
+        shared: &Shared,
+        thread: &mut ThreadState,
+    ) -> bool {
+        let leaders = shared.sources(request.cursor.map(|cursor| cursor.shard));
         if request.cursor.is_none() {
             request.reply(&[], self.reply());
-        } else if thread.overload.refuses_background_read(thread.now) {
+        } else if thread.overload.refuses_background_read(leaders, thread.now) {
             self.reply().error(&too_busy());
         } else if self.past.has_write_before(NEW_COMMAND) {
             return false;

@@ -6,7 +6,7 @@ use super::batch::Batch;
 use super::pipeline_limits::PipelineLimits;
 use super::plans::running::SparePlans;
 use super::sampler::Sampler;
-use super::time_slice::TimeSlice;
+use super::time_slice::{Micros, TimeSlice};
 use crate::job::{ClientId, HitCounts, PartitionJob};
 use crate::monitoring::{Activity, CommandCounters};
 use crate::overload::Overload;
@@ -50,7 +50,13 @@ impl ThreadState {
     /// Call this after each iteration, with its length. Input that arrived just after the iteration began has
     /// waited that long.
     pub fn note_iteration(&mut self, length: Millis, shared: &Shared) {
-        self.overload.note_iteration(length, shared.miss_wait(), self.now);
+        self.overload.note_iteration(length, &shared.miss_waits, self.now);
+    }
+
+    /// Call this whenever the thread has had nothing to do. A thread that never sleeps counts as overloaded once its waits are long.
+    #[inline]
+    pub fn note_sleep(&mut self, length: Micros) {
+        self.overload.note_sleep(length);
     }
 
     /// Whether reads are being shed, or wait for room in a leader's window. Any further delay then costs throughput.

@@ -10,6 +10,7 @@ use liana_protocol::send_times::{MAX_BACKLOG_WAIT, backlog_refusal};
 
 use super::block_order::{Cluster, Released};
 use super::new_ids::NewIds;
+use super::reads::too_busy;
 use super::state::Session;
 use super::thread_state::ThreadState;
 use crate::job::{JobKind, PartitionJob, Path, ReplyId, TakenAt, WriteDeadline, WriteJob, error_reply};
@@ -21,8 +22,16 @@ use crate::timeouts::{COMMIT_SLACK, HANDOVER_PAUSE, TIME_TO_COMMIT};
 const FEW_PENDING_BYTES: usize = 16 << 10;
 
 impl Session {
-    pub(super) fn sheds_write(&mut self, write: &WriteRequest, thread: &mut ThreadState) -> bool {
-        let is_shed = thread.overload.refuses_write(write.priority, &self.load, thread.now);
+    fn sheds_write(
+        &self,
+        write: &WriteRequest,
+        shard: ShardId,
+        shared: &Shared,
+        thread: &mut ThreadState,
+    ) -> bool {
+        let is_shed =
+            thread.overload.refuses_write(write.priority, &self.load, shared.sources([shard]), thread.now)
+                && !write.operation.access().needs_admin();
         if is_shed {
             thread.activity.wrote(0, Some(Code::Overloaded));
             thread.activity.shed.writes += 1;
@@ -64,6 +73,10 @@ impl Session {
             Some(shards) => shards,
             None => (new_ids.place(request.place, request.once.map(|once| once.digest), view, thread), None),
         };
+        if self.sheds_write(&request, shard, view.shared, thread) {
+            self.reply().error(&too_busy());
+            return;
+        }
         // A write with a key may be a retry, which only its key shard can tell.
         if new_ids.lacks_home && request.once.is_none() {
             thread.activity.wrote(0, Some(Code::Unavailable));

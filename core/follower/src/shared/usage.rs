@@ -23,10 +23,6 @@ pub enum Gauge {
     /// The shards that have unanswered writes.
     BusyWriteQueues,
     Scans,
-    /// How long leaders have lately taken to answer misses, in milliseconds.
-    MissWait,
-    /// One if the partition has reported a `MissWait`, so that the total gives the divisor for a mean.
-    MissWaits,
     CacheBytes,
     CacheEntries,
     /// All the bytes that were ever appended to the cache. This count wraps around.

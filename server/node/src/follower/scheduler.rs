@@ -9,6 +9,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
+use liana_follower::Micros;
 use liana_model::Millis;
 use mio::{Events, Poll, Registry};
 use parking_lot::Mutex;
@@ -69,6 +70,8 @@ impl<'a> Scheduler<'a> {
         let mailbox = &self.node.mailboxes[number];
         let mut timeout = Duration::ZERO;
         let (mut woke_at, mut beat) = (None, None);
+        // When the thread last ran out of work.
+        let mut idle_since = None;
         while !self.node.context.is_stopping() {
             let sleeps = !timeout.is_zero() && mailbox.fall_asleep();
             let polled = wait(&mut poll, &mut events, if sleeps { timeout } else { Duration::ZERO }, beat);
@@ -82,9 +85,11 @@ impl<'a> Scheduler<'a> {
                 }
                 other => other?,
             }
-            woke_at.get_or_insert_with(Instant::now);
-            (timeout, beat) = self.run_own_iteration(number, &events, poll.registry(), sleeps);
+            let woke = *woke_at.get_or_insert_with(Instant::now);
+            let idle = idle_since.take().map_or(Duration::ZERO, |since| woke - since);
+            (timeout, beat) = self.run_own_iteration(number, &events, poll.registry(), sleeps, idle);
             if let Some(woke_at) = woke_at.take_if(|_| !timeout.is_zero()) {
+                idle_since = Some(Instant::now());
                 self.node.interrupt_moderation.sleep_after_iteration(woke_at);
             }
         }
@@ -98,10 +103,12 @@ impl<'a> Scheduler<'a> {
         events: &Events,
         registry: &Registry,
         has_slept: bool,
+        idle: Duration,
     ) -> (Duration, Option<Instant>) {
         let mut scheduled = self.workers[number].lock();
         let _timer = SlowStepTimer::for_reads("an iteration of a follower's worker");
         let own = &mut scheduled.event_loop;
+        own.worker().thread_state.note_sleep(idle.as_micros() as Micros);
         let is_tick = own.take_events(events, registry);
         own.worker().runner.may_run_idle_worker =
             has_slept && !is_tick && events.iter().count() <= FEW_EVENTS;

@@ -16,7 +16,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use liana_model::{Key, NodeId, Now, ShardId, Watermark};
+use liana_model::{Key, Map, NodeId, Now, ShardId, Watermark};
 use liana_protocol::peer::{ConnectionEvent, Connections, Message, StreamEvent};
 
 use self::bulk_loads::LoadBarriers;
@@ -27,7 +27,7 @@ use crate::context::PartitionContext;
 use crate::feed::FeedReads;
 use crate::job::{Answer, HitCounts, JobKind, PartitionJob, ReadJob};
 use crate::monitoring::{Activity, Status};
-use crate::overload::MissWait;
+use crate::overload::Answers;
 use crate::partition::Input;
 use crate::partition::report::status_of_shards;
 use crate::reads::{DeepPipelines, FreshnessQueue, Misses, RecentFloors, Scans, TypeScans};
@@ -56,7 +56,8 @@ pub struct PartitionState {
     large_hits: LargeHits,
     /// Queued reads that have passed their deadline, and have not been failed yet.
     overdue: VecDeque<Box<ReadJob>>,
-    miss_wait: MissWait,
+    /// What each leader has answered in this iteration.
+    answered: Map<NodeId, Answers>,
     /// The fills whose readers have not been answered yet.
     fills: Vec<Fill>,
     writes: Writes,
@@ -107,7 +108,7 @@ impl PartitionState {
             misses: Misses::default(),
             large_hits: LargeHits::default(),
             overdue: VecDeque::new(),
-            miss_wait: MissWait::default(),
+            answered: Map::default(),
             fills: Vec::new(),
             writes,
             scans: Scans::default(),
@@ -282,6 +283,7 @@ impl PartitionState {
         self.writes.flush(view, &mut self.context, now);
         self.context.answer_bytes = 0;
         self.report_usage(view);
+        self.report_miss_waits();
         self.context.answers.drain(..)
     }
 
@@ -293,12 +295,20 @@ impl PartitionState {
             (Gauge::Queued, self.queued()),
             (Gauge::Scans, self.scans.len() + self.type_scans.running()),
         ];
-        let wait = self.miss_wait.get(self.context.now);
-        let waits =
-            [(Gauge::MissWait, wait.unwrap_or(0) as usize), (Gauge::MissWaits, wait.is_some().into())];
-        for (of, own) in cache.into_iter().chain(reads).chain(waits).chain(self.writes.usage()) {
+        for (of, own) in cache.into_iter().chain(reads).chain(self.writes.usage()) {
             self.context.usage.report(of, own, &self.context.shared.totals);
         }
+    }
+
+    fn report_miss_waits(&mut self) {
+        if self.answered.is_empty() {
+            return;
+        }
+        let (waiting, context) = (self.misses_waiting(), &self.context);
+        let answers = self.answered.drain().map(|(leader, answers)| {
+            (leader, Answers { has_queue: context.admission.has_queue_for(leader), ..answers })
+        });
+        context.shared.miss_waits.add(answers, waiting, context.now);
     }
 
     /// The misses of all partitions together.

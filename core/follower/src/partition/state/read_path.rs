@@ -153,12 +153,14 @@ impl PartitionState {
         for read in self.misses.divert_queued(&mut self.context) {
             self.read(read, view);
         }
-        let mut last_client = None;
+        let mut last_flow = None;
         while let Some(read) = self.context.admission.next(now.steady) {
-            if last_client != Some(read.client) {
-                last_client = Some(read.client);
-                let wait = read.queued_at.map_or(0, |at| now.since(at));
-                self.context.answer(read.client, AnswerContent::Queued(wait));
+            let leader = read.admitted_to.expect("it has just been admitted");
+            // Once its queue is empty, the connection's next read will not wait, however long this one has.
+            let is_last = self.context.admission.queued_for(read.client, leader) == 0;
+            if last_flow.replace((read.client, leader)) != Some((read.client, leader)) || is_last {
+                let wait = read.queued_at.filter(|_| !is_last).map_or(0, |at| now.since(at));
+                self.context.answer(read.client, AnswerContent::Queued(leader, wait));
             }
             self.read(read, view);
         }

@@ -80,7 +80,9 @@ impl PartitionState {
             }
             StreamEvent::Answer { request, states, is_truncated } => {
                 let asked_at = self.misses.answered(request, &states, is_truncated, view, &mut self.context);
-                self.note_miss_wait(from, asked_at, view, now);
+                if let Some(asked_at) = asked_at {
+                    self.note_answer(from, asked_at, view);
+                }
             }
             StreamEvent::SubscriptionDropped(subscription) => {
                 self.context.fallbacks.detours.note_dropped(shard, subscription);
@@ -124,24 +126,26 @@ impl PartitionState {
         for Fill { from, key, depth, state, as_of } in fills.drain(..) {
             let state =
                 ItemState { bytes: &state, as_of: as_of.version, origin: Origin::Stream { age: as_of.age } };
-            let asked_at = self.misses.filled(key, depth, state, view, &mut self.context);
-            self.note_miss_wait(from, asked_at, view, self.context.now);
+            if let Some(asked_at) = self.misses.filled(key, depth, state, view, &mut self.context) {
+                let wait = self.note_answer(from, asked_at, view);
+                self.answered.entry(from).or_default().add_fill(wait);
+            }
         }
         self.fills = fills;
     }
 
-    /// Tells the write window and the load shedder how long a leader took over a miss, beyond the round trip.
+    /// Tells the write window and the load shedder that a leader has answered a miss. Returns how long that took, beyond the round trip.
     #[inline]
-    fn note_miss_wait(&mut self, from: NodeId, asked_at: Option<Millis>, view: &PartitionView, now: Now) {
-        if let Some(asked_at) = asked_at {
-            let wait = now.since(asked_at).saturating_sub(view.topology.distance(view.me, from));
-            let is_local = view.topology.region_of(from) == view.topology.region_of(view.me);
-            if is_local {
-                let in_flight = || self.context.shared.totals.get(Gauge::WritesInFlight);
-                self.context.shared.write_window.note_miss(wait, in_flight, now.steady);
-            }
-            self.miss_wait.note(wait, is_local, self.misses_waiting(), now);
+    fn note_answer(&mut self, from: NodeId, asked_at: Millis, view: &PartitionView) -> Millis {
+        let now = self.context.now;
+        let wait = now.since(asked_at).saturating_sub(view.topology.distance(view.me, from));
+        let is_local = view.topology.region_of(from) == view.topology.region_of(view.me);
+        if is_local {
+            let in_flight = || self.context.shared.totals.get(Gauge::WritesInFlight);
+            self.context.shared.write_window.note_miss(wait, in_flight, now.steady);
         }
+        self.answered.entry(from).or_default().is_remote = !is_local;
+        wait
     }
 
     /// Handles a newly opened stream. `had` is the follower's position before it. `missed` is `None` if the

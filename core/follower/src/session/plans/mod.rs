@@ -112,7 +112,10 @@ impl Session {
         }
         running.start(self, thread.now);
         let hits = self.take_turn(running, view, thread);
-        if !running.deferred.is_empty() && thread.overload.refuses_miss(priority, &self.load, thread.now) {
+        let leaders = view.shared.sources(running.deferred.iter().map(|read| read.shard));
+        if !running.deferred.is_empty()
+            && thread.overload.refuses_miss(priority, &self.load, leaders, thread.now)
+        {
             thread.activity.shed.misses += steps as u64;
             self.shed_plan(command, steps, thread);
             return false;

@@ -19,3 +19,5 @@ The same knowledge spares the unchanged items of a connection whose seen version
 Only an exact record of each client's items in the proxy would help there, and that has no bound.
 
 To begin a detour with a restarted follower's first stream would not help either. `UPTO` demands the item as of a later version than the replica's, and the item may have changed before that stream opened. Nothing in the region shows whether it did.
+
+**Not tried.** The remote source does know. A restarted follower could ask it for a replay from the local replica's position, and begin a detour there.

@@ -12,5 +12,5 @@
 
 **The cost.** One round trip for each new private link. If one of those shards has failed meanwhile, the link's commands wait for that read's error, once.
 
-**What stays different from a follower's port.** A block's command with an undefined type, a bad token or too low a role gets `QUEUED`. Only a follower can judge the last two, so an error at once would take a round trip for each command.
+**What stays different from a follower's port.** A block's command with a bad token or region, or too low a role, gets `QUEUED`. Only a follower can judge those, so an error at once would add a round trip to most blocks. [An undefined type](proxy-queues-undefined-type.md) gets its error at once.
 The block fails at `EXEC` with `EXECABORT` and the reason, and nothing changes, which is what the contract says of a bad command.

@@ -82,14 +82,21 @@ impl InMemory {
         self.relay.upstream.links.keys().collect()
     }
 
-    /// Gives a link these replies, and returns the commands that it then sends.
-    pub fn serve_link(&mut self, id: LinkId, replies: &[u8]) -> Vec<u8> {
+    /// Gives a link these replies.
+    pub fn take_replies(&mut self, id: LinkId, replies: &[u8]) {
         if let Some(link) = self.relay.upstream.links.get_mut(id).filter(|_| !replies.is_empty()) {
             link.port.take_input(replies);
             self.relay.take_replies(id, replies.len());
         }
+    }
+
+    /// The same, and returns the commands that the link then sends.
+    pub fn serve_link(&mut self, id: LinkId, replies: &[u8]) -> Vec<u8> {
+        self.take_replies(id, replies);
         let mut commands = Vec::new();
-        self.relay.upstream.links.get_mut(id).map(|link| drain(&mut link.port, &mut commands));
+        if let Some(link) = self.relay.upstream.links.get_mut(id) {
+            drain(&mut link.port, &mut commands);
+        }
         commands
     }
 

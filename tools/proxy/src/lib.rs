@@ -38,6 +38,8 @@ mod port;
 mod prefetch;
 mod relay;
 mod strangers;
+#[cfg(test)]
+mod tests;
 mod unix_socket;
 mod upstream;
 mod worker;

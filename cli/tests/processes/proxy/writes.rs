@@ -237,13 +237,37 @@ fn a_saved_write_is_acknowledged_although_its_reply_is_behind_a_timeout() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_blocks_command_with_an_undefined_type_gets_its_error_at_once_as_at_a_follower() {
     let env = TestEnv::new();
     let (cluster, proxy) = start(&env);
     let [direct, proxied] = [cluster.client("a"), proxy.client()].map(|mut client| {
+        let commands = "MULTI,OBJ.PUT 1 post never,LINK.ADD 1 undefined 2,LINK.ADD 1 undefined 3,OBJ.DEL 2,EXEC,\
+            MULTI,LINK.COUNT 1 undefined,EXEC,OBJ.GET 1";
+        Vec::from_iter(commands.split(',').map(|it| client.try_call::<Option<String>>(it).map_err(|it| it.to_string())))
+    });
+    assert!(direct[2].is_err());
+    assert_eq!(proxied, direct);
+}
+
+#[test]
+fn a_block_with_a_type_that_the_proxy_has_yet_to_learn_is_made_once() {
+    let env = TestEnv::new();
+    let (_cluster, proxy) = start(&env);
+    let commands =
+        "LINK.DEFINE new\nMULTI\nLINK.ADD 1 new 2\nLINK.ADD 1 new 3\nEXEC\nLINK.COUNT 1 new\nQUIT\n";
+    let lines = lines_until_closed(proxy.send(commands));
+    assert_eq!(lines[..7], ["+OK", "+OK", "+QUEUED", "+QUEUED", "*2", "*3", ":1"], "{lines:?}");
+    assert_eq!(lines[lines.len() - 2], ":2", "{lines:?}");
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_blocks_command_with_a_bad_token_gets_its_error_at_once_as_at_a_follower() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let [direct, proxied] = [cluster.client("a"), proxy.client()].map(|mut client| {
         client.call::<()>("MULTI");
-        client.try_call::<String>("LINK.ADD 1 undefined 2")
+        client.try_call::<String>("OBJ.DEL 1 SESSION garbled")
     });
     assert!(direct.is_err());
     assert!(proxied.is_err(), "the defect: {proxied:?}");

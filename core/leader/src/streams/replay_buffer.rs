@@ -2,6 +2,9 @@
 //!
 //! A long run of changes to one item is *merged*: it is replaced by one change that carries the item's present
 //! state. So a burst of likes costs a follower at most one page of links in each update.
+//!
+//! The oldest changes are *abridged* before they are dropped: a large one becomes an invalidation. So a burst of large writes costs
+//! a follower that moves its stream only those items, and not its cache and all that it knows of what has changed.
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
@@ -20,6 +23,8 @@ use crate::timeouts::REPLAY_LIFETIME;
 
 /// A list's state is never trimmed to fewer links than this before it is sent.
 const MIN_LINKS_SENT: u64 = 2 * FIRST_PAGE;
+/// The abridged changes may take this part of the buffer.
+const ABRIDGED_PART: usize = 4;
 
 pub struct ReplayBuffer {
     pub shard: ShardId,
@@ -32,6 +37,9 @@ pub struct ReplayBuffer {
     changes: VecDeque<Change>,
     start: Version,
     bytes: usize,
+    /// How many of the oldest changes have been abridged, and the memory that they take.
+    abridged: usize,
+    abridged_bytes: usize,
     /// The buffer had reached this version at this time, so the changes up to it are at least that old.
     aging: Option<(Version, Millis)>,
     /// A run is merged only if it has more changes than this.
@@ -57,6 +65,8 @@ impl ReplayBuffer {
             changes: VecDeque::new(),
             start: replica.watermark().version,
             bytes: 0,
+            abridged: 0,
+            abridged_bytes: 0,
             aging: None,
             hot_threshold,
         }
@@ -84,10 +94,21 @@ impl ReplayBuffer {
         self.changes.push_back(change);
     }
 
-    /// Drops the oldest changes until the rest fit in `max_bytes`. Every subscriber must be up to date.
+    /// Abridges and drops the oldest changes until the rest fit in `max_bytes`. Every subscriber must be up to date.
     pub fn trim(&mut self, max_bytes: usize) {
         while self.bytes > max_bytes {
-            self.drop_oldest();
+            match self.changes.get_mut(self.abridged) {
+                Some(change) if self.abridged_bytes <= max_bytes / ABRIDGED_PART => {
+                    self.bytes -= change.size();
+                    if change.is_worth_invalidating() {
+                        change.make_invalidation();
+                    }
+                    self.bytes += change.size();
+                    self.abridged_bytes += change.size();
+                    self.abridged += 1;
+                }
+                _ => self.drop_oldest(),
+            }
         }
     }
 
@@ -105,6 +126,10 @@ impl ReplayBuffer {
         let oldest = self.changes.pop_front().expect("the byte count is that of the buffered changes");
         self.bytes -= oldest.size();
         self.start = oldest.version;
+        if self.abridged > 0 {
+            self.abridged -= 1;
+            self.abridged_bytes -= oldest.size();
+        }
     }
 
     /// Sends an event on this shard's stream.

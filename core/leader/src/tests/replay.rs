@@ -52,11 +52,23 @@ fn an_idle_leader_keeps_a_change_for_a_day_and_no_longer_than_two() {
 }
 
 #[test]
-fn a_follower_that_has_missed_more_than_the_buffer_holds_must_drop_its_cache() {
+fn a_change_that_is_too_large_for_the_buffer_costs_a_follower_only_that_item() {
     let mut cluster = Cluster::one_region();
     let post = cluster.an_id();
     let position = cluster.replica(LEADER, 0).position();
     cluster.write(put(post, &"x".repeat(REPLAY_BYTES)));
+    cluster.wait(300);
+
+    cluster.subscribe(FOLLOWER, LEADER, position, &[Key::object(post)]);
+    assert!(matches!(&take_replay(&mut cluster).unwrap()[..], [only] if only.is_invalidation()));
+}
+
+#[test]
+fn a_follower_that_has_missed_more_than_the_buffer_holds_must_drop_its_cache() {
+    let mut cluster = Cluster::one_region();
+    let post = cluster.an_id();
+    let position = cluster.replica(LEADER, 0).position();
+    (0..REPLAY_BYTES / 200).for_each(|_| _ = cluster.write(put(post, &"x".repeat(200))));
     cluster.wait(300);
 
     cluster.subscribe(FOLLOWER, LEADER, position, &[Key::object(post)]);

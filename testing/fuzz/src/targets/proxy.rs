@@ -69,9 +69,8 @@ impl Proxied {
     fn take_turn(&mut self) -> bool {
         let mut is_busy = self.proxy.serve_client(Some(&[]));
         let open = self.proxy.links();
-        for (_, session) in self.links.extract_if(.., |link, _| !open.contains(link)) {
-            self.harness.others.remove(&session);
-        }
+        self.links.retain(|link, _| open.contains(link));
+        self.harness.others.retain(|session, _| self.links.values().any(|it| it == session));
         for link in open {
             let session =
                 *self.links.entry(link).or_insert_with(|| self.harness.connect_another(self.config.clone()));

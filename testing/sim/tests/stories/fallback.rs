@@ -169,6 +169,31 @@ fn after_a_fallback_upto_binds_only_the_item_that_is_read() -> Checked {
     Ok(())
 }
 
+/// The burst is far larger than the replay buffer from which the follower's remote stream opens.
+#[test]
+fn a_burst_of_large_writes_does_not_end_what_a_follower_knows_of_the_other_items() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    let ids = Vec::from_iter(cluster.ids_on(SHARD).take(3));
+    let [unchanged, large, changed] = ids[..] else { unreachable!() };
+    save(&mut cluster, HOME.follower, put(unchanged, "before"))?;
+    cluster.run_for(SECOND)?;
+    cluster.world.block_packets(&[HOME.leader], &FAR.nodes());
+    (0..4).try_for_each(|n| save(&mut cluster, HOME.follower, put(large, "x".repeat(500_000 + n))))?;
+    cluster.run_for(8 * SECOND)?;
+    let reply = cluster.write(HOME.follower, put(changed, "during"))?;
+    let Reply::Integer(version) = reply.parts()[1] else { panic!("{reply:?}") };
+    cluster.run_for(SECOND)?;
+    fall_back(&mut cluster)?;
+    cluster.run_for(2 * SECOND)?;
+
+    let mut read = |id| {
+        let options = Options { up_to: Some(version), ..Options::default() };
+        cluster.read(FAR.follower, Read { options, ..get(id) }).map(data_or_error)
+    };
+    assert_eq!([read(unchanged)?, read(changed)?, read(large)?], ["before", "during", "UNAVAILABLE"]);
+    Ok(())
+}
+
 #[test]
 #[ignore = "a known issue"]
 fn after_a_fallback_without_a_detour_upto_binds_only_the_item_that_is_read() -> Checked {

@@ -3,6 +3,9 @@
 //! Such a read is one [part](super::read) with items of many shards. `UPTO` would make the idle ones wait for a barrier, so the
 //! first attempt has none. Instead the follower says how new each answer is, and the read is sent again if one is below its slot's
 //! [floor](crate::upstream). A floor counts as it was when the read first met the slot, or a hot item would never catch up with it.
+//!
+//! Before such an attempt, the follower is made to [catch up](CatchUp) with that one shard. Only if that does not help does the read
+//! itself carry the floor as `UPTO`.
 
 use liana_model::slot::{Slot, slot_of};
 use liana_model::{Id, Map, Version};
@@ -16,6 +19,7 @@ use crate::upstream::{LinkId, Upstream};
 
 /// A plan may meet other slots in each attempt.
 const MAX_ATTEMPTS: u8 = 8;
+const MAX_CATCH_UPS: u8 = 3;
 
 pub struct Atomic {
     /// The ids that are known before the first attempt.
@@ -26,6 +30,17 @@ pub struct Atomic {
     pub items: usize,
     /// The client has given `WATERMARKS` itself.
     pub shows_watermarks: bool,
+    /// This is sent in the place of the read, until it has been answered.
+    pub catch_up: Option<CatchUp>,
+    /// The follower that has been asked to catch up, or has done so.
+    pub follower: Option<usize>,
+}
+
+/// A read of one object, whose only purpose is that a follower reaches this version of its shard.
+#[derive(Clone, Copy)]
+pub struct CatchUp {
+    pub id: Id,
+    pub version: Version,
 }
 
 impl Atomic {
@@ -39,8 +54,8 @@ impl Atomic {
 /// A follower's reply, divided.
 struct Answers<'a> {
     elements: Vec<&'a [u8]>,
-    /// For each answer, its slot, its item's version, and a version up to which it has every write.
-    watermarks: Vec<(Slot, Version, Version)>,
+    /// For each answer, its id, its item's version, and a version up to which it has every write.
+    watermarks: Vec<(Id, Version, Version)>,
 }
 
 impl Connection {
@@ -54,7 +69,15 @@ impl Connection {
         upstream: &mut Upstream,
     ) -> Step {
         let (id, shows_watermarks) = (ids[0], options.shows_watermarks);
-        let atomic = Box::new(Atomic { ids, floors: Map::default(), attempts: 0, items, shows_watermarks });
+        let atomic = Box::new(Atomic {
+            ids,
+            floors: Map::default(),
+            attempts: 0,
+            items,
+            shows_watermarks,
+            catch_up: None,
+            follower: None,
+        });
         self.take_read(Read::whole(words, options, id, atomic, is_private), options.timeout, upstream)
     }
 
@@ -74,6 +97,27 @@ impl Connection {
         *floors.entry(slot).or_insert_with(|| upstream.floors.highest(slot).max(own.unwrap_or(0)))
     }
 
+    /// Takes the answer to a [`CatchUp`], and sends the read itself to the same follower.
+    #[cold]
+    pub(super) fn take_catch_up(
+        &mut self,
+        number: u64,
+        reply: &[u8],
+        follower: usize,
+        upstream: &mut Upstream,
+    ) {
+        let read = read_of(&mut self.queue, number);
+        let atomic = read.atomic.as_mut().expect("the read is atomic");
+        let CatchUp { version, .. } = atomic.catch_up.take().expect("the caller has seen it");
+        // A follower that has fallen back may refuse that object, and yet have the read's own items.
+        if reply[0] == b'-' {
+            read.up_to = version;
+        }
+        atomic.follower = Some(follower);
+        self.replace_parts(number, upstream, Read::forget_attempts);
+        self.send_parts(number, upstream);
+    }
+
     /// Returns the reply for the client, or `None` if the read has been sent again.
     pub(super) fn admit_atomic(
         &mut self,
@@ -86,15 +130,17 @@ impl Connection {
         let Ok(Answers { mut elements, watermarks }) = Answers::parse(reply) else {
             return Some(malformed());
         };
-        let (mut is_old, mut up_to) = (false, read_of(&mut self.queue, number).up_to);
-        let demanded = up_to;
-        for &(slot, _, watermark) in &watermarks {
-            let read = read_of(&mut self.queue, number);
+        let (mut is_old, mut furthest) = (false, None::<CatchUp>);
+        let demanded = read_of(&mut self.queue, number).up_to;
+        for &(id, _, watermark) in &watermarks {
+            let (read, slot) = (read_of(&mut self.queue, number), slot_of(id));
             let was_known = read.atomic.as_ref().is_some_and(|it| it.floors.contains_key(&slot));
             let floor = self.atomic_floor(number, slot, upstream);
             if watermark.max(demanded) < floor {
                 is_old = true;
-                up_to = up_to.max(if was_known { floor } else { 0 });
+                if was_known && furthest.is_none_or(|it| it.version < floor) {
+                    furthest = Some(CatchUp { id, version: floor });
+                }
             }
         }
         let read = read_of(&mut self.queue, number);
@@ -103,13 +149,17 @@ impl Connection {
         if is_old && atomic.attempts == MAX_ATTEMPTS {
             return Some(unreachable_follower("its answers were older than earlier ones"));
         } else if is_old {
-            read.up_to = up_to;
+            if atomic.attempts <= MAX_CATCH_UPS {
+                (atomic.catch_up, atomic.follower) = (furthest, Some(upstream.links[link].follower));
+            } else {
+                read.up_to = furthest.map_or(demanded, |it| it.version);
+            }
             upstream.metrics.retries.inc();
             self.replace_parts(number, upstream, Read::forget_attempts);
             self.send_parts(number, upstream);
             return None;
         }
-        watermarks.iter().for_each(|&(slot, version, _)| upstream.floors.note(slot, link, version));
+        watermarks.iter().for_each(|&(id, version, _)| upstream.floors.note(slot_of(id), link, version));
         elements.truncate(elements.len() - usize::from(!atomic.shows_watermarks));
         let mut out = Vec::with_capacity(reply.len());
         Reply::new(&mut out, self.protocol).array(elements.len());
@@ -125,7 +175,7 @@ impl Answers<'_> {
         let elements = (0..reader.array()?).map(|_| reader.value()).collect::<Parsed<Vec<_>>>()?;
         let mut last = ReplyReader::new(elements.last().copied().unwrap_or_default());
         let watermarks =
-            (0..last.array()? / 3).map(|_| Ok((slot_of(last.integer()?), last.integer()?, last.integer()?)));
+            (0..last.array()? / 3).map(|_| Ok((last.integer()?, last.integer()?, last.integer()?)));
         Ok(Answers { watermarks: watermarks.collect::<Parsed<_>>()?, elements })
     }
 }

@@ -2,7 +2,11 @@
 //!
 //! A block of writes goes to a follower in one piece, so no other client's command comes into it. A block of reads is
 //! taken as a pipeline is, so its reads are routed like any others.
+//!
+//! A command with a link type that the proxy does not know is *checked*: a follower is asked whether it would queue it, and its
+//! reply is the client's. To do so for tokens too would add a round trip to most blocks.
 
+use liana_model::Millis;
 use liana_model::block::MAX_BYTES;
 use liana_protocol::resp::{
     BlockBuilder, Code, CommandWriter, Control, Error, InvalidBlock, Outline, Request,
@@ -12,7 +16,12 @@ use super::Connection;
 use super::input::Step;
 use super::ordered::Draft;
 use super::queue::State;
-use crate::upstream::Upstream;
+use crate::upstream::{Upstream, code_of};
+
+/// Commands with further new types are each checked.
+const MAX_CHECKED_TYPES: usize = 16;
+/// Checks go one at a time, and each may cross regions. A command that has waited this long is queued without one.
+const LAST_CHECK: Millis = 1000;
 
 #[derive(Default)]
 pub struct Block {
@@ -24,11 +33,37 @@ pub struct Block {
     commands: usize,
     /// The reply to `EXEC`, with the first reason to refuse the block. Such a block keeps no commands.
     failure: Option<Error>,
+    /// The link types that a check has found to be defined, or is about to.
+    checked_types: Vec<Vec<u8>>,
+    /// The reply to `EXEC` if the check that is under way fails. Later commands wait for that.
+    failure_of_check: Option<Error>,
 }
 
 impl Block {
     pub fn bytes(&self) -> usize {
-        self.writes.bytes() + self.limits.bytes() + self.reads.capacity()
+        self.writes.bytes()
+            + self.limits.bytes()
+            + self.reads.capacity()
+            + self.checked_types.iter().map(|name| size_of_val(name) + name.len()).sum::<usize>()
+    }
+
+    /// Takes the reply to the check of the last command.
+    pub(super) fn end_check(&mut self, reply: &[u8]) {
+        if let Some(failure) = self.failure_of_check.take().filter(|_| code_of(reply).is_some()) {
+            *self = Block { failure: Some(failure), ..Block::default() };
+        }
+    }
+
+    fn knows_types(&self, link_types: &[&[u8]], upstream: &Upstream) -> bool {
+        link_types
+            .iter()
+            .all(|&name| upstream.knows_types(&[name]) || self.checked_types.iter().any(|it| it == name))
+    }
+
+    fn add(&mut self, words: &[&[u8]], outline: Outline, upstream: &mut Upstream) {
+        if let Err(reason) = self.push(words, outline, upstream) {
+            self.fail(reason, words[0]);
+        }
     }
 
     fn push(
@@ -71,7 +106,9 @@ impl Connection {
         outline: Result<Outline, Error>,
         upstream: &mut Upstream,
     ) -> Step {
-        let mut block = self.block.take().expect("the caller has seen an open block");
+        let Some(mut block) = self.block.take_if(|block| block.failure_of_check.is_none()) else {
+            return Step::Waits;
+        };
         match outline {
             Ok(Outline { request: Some(Request::Control(Control::Exec)), .. }) => {
                 return self.execute(block, upstream);
@@ -85,10 +122,24 @@ impl Connection {
             Ok(Outline { request: Some(Request::Control(Control::Multi)), .. }) => {
                 self.refuse(&Code::Err.because("MULTI calls can not be nested"), upstream)
             }
-            Ok(outline) => {
-                if let Err(reason) = block.push(words, outline, upstream) {
-                    block.fail(reason, words[0]);
+            Ok(outline)
+                if !block.knows_types(&outline.link_types, upstream)
+                    && upstream.now < self.intake.arrived_at + LAST_CHECK =>
+            {
+                let step = self.check(words, upstream);
+                if matches!(step, Step::Taken) {
+                    let failure = InvalidBlock::BadCommand.error(Some((block.commands + 1, words[0])));
+                    let failure = block.failure.clone().unwrap_or(failure);
+                    block.checked_types.extend(outline.link_types.iter().map(|name| name.to_vec()));
+                    block.checked_types.truncate(MAX_CHECKED_TYPES);
+                    block.add(words, outline, upstream);
+                    block.failure_of_check = Some(failure);
                 }
+                self.block = Some(block);
+                return step;
+            }
+            Ok(outline) => {
+                block.add(words, outline, upstream);
                 self.reply(upstream, |reply| _ = reply.status("QUEUED"));
             }
             Err(error) => {

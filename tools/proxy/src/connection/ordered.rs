@@ -51,6 +51,8 @@ pub struct Draft {
     needs_private_link: bool,
     blocking_read: Option<Box<BlockingRead>>,
     kind: Kind,
+    /// It is `MULTI` and one command, whose [block](super::block) is then discarded.
+    is_check: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -73,6 +75,7 @@ pub struct Ordered {
     kind: Kind,
     is_private: bool,
     reads_shards: bool,
+    is_check: bool,
     pub(super) blocking_read: Option<Box<BlockingRead>>,
     tried: Tried,
     may_have_taken_effect: bool,
@@ -222,6 +225,15 @@ impl Connection {
         self.submit(draft, false, upstream)
     }
 
+    /// Asks a follower whether it would queue the command in a block. Its reply is the client's.
+    pub(super) fn check(&mut self, words: &[&[u8]], upstream: &mut Upstream) -> Step {
+        let mut draft =
+            Draft { kind: Kind::Query, is_check: true, needs_private_link: true, ..Draft::default() };
+        draft.push_words(&[b"MULTI"], false);
+        draft.push_words(words, false);
+        self.submit(draft, false, upstream)
+    }
+
     /// Says why the draft cannot be submitted yet, if it cannot. It also decides whether the draft needs a private link.
     pub(super) fn delay_of(&mut self, draft: &mut Draft, upstream: &mut Upstream) -> Option<Step> {
         if !draft.needs_private_link && !self.fits_on_shared_link(draft, upstream) {
@@ -285,12 +297,13 @@ impl Connection {
         let shortened = draft.blocking_read.as_mut().filter(|_| waited > 0).map(|read| read.delayed(waited));
         let command = Ordered {
             text: shortened.unwrap_or_else(|| draft.encode(is_block, is_private)),
-            queued: if is_block { 1 + draft.commands.len() } else { 0 },
+            queued: if is_block { 1 + draft.commands.len() } else { draft.commands.len() - 1 },
             subjects: draft.subjects,
             id: draft.id.unwrap_or_else(rand::random),
             kind: draft.kind,
             is_private,
             reads_shards: Outline::reads_shards(&draft.commands[0].0[0]),
+            is_check: draft.is_check,
             blocking_read: draft.blocking_read,
             tried: Tried::new(),
             may_have_taken_effect: false,
@@ -350,6 +363,9 @@ impl Connection {
             &command.text,
             command.queued,
         );
+        if command.is_check {
+            link.discard_block();
+        }
     }
 
     pub(super) fn take_ordered_answer(&mut self, number: u64, reply: &[u8], upstream: &mut Upstream) {
@@ -456,6 +472,9 @@ impl Connection {
         self.order.unanswered -= 1;
         self.order.reads_from_now.remove(&number);
         self.order.bytes -= command.text.len();
+        if let Some(block) = self.block.as_mut().filter(|_| command.is_check) {
+            block.end_check(reply);
+        }
         if self.own_writes.unanswered.remove(&number) {
             self.own_writes.note(
                 reply,

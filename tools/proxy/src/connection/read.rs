@@ -11,7 +11,7 @@ use liana_model::{Id, Millis, Version};
 use liana_protocol::resp::{CommandWriter, MAX_ITEMS, Protocol, ReadRequest, Reply};
 use smallvec::{SmallVec, smallvec};
 
-use super::atomic::Atomic;
+use super::atomic::{Atomic, CatchUp};
 use super::plan_items::PlanItems;
 use crate::prefetch::{prefetch, prefetch_addresses};
 use crate::upstream::Tried;
@@ -404,9 +404,18 @@ impl Read {
         &self.text[range.start as usize..range.end as usize]
     }
 
+    #[inline]
+    pub fn catch_up(&self) -> Option<CatchUp> {
+        self.atomic.as_ref()?.catch_up
+    }
+
     /// Appends the command for one part.
     #[inline]
     pub fn encode(&self, part: usize, up_to: Version, now: Millis, out: &mut Vec<u8>) {
+        if let Some(CatchUp { id, version }) = self.catch_up() {
+            CommandWriter::new(out, 4).word("OBJ.GET").number(id).word("UPTO").number(version);
+            return;
+        }
         let words = &self.parts[part].words;
         let has_timeout = self.awaited_until < Millis::MAX;
         let added = u32::from(self.as_array) + 2 * u32::from(up_to > 0) + 2 * u32::from(has_timeout);

@@ -141,9 +141,11 @@ impl Connection {
         let spreads = upstream.gathering.is_busy();
         let read = read_of(&mut self.queue, number);
         let (part, followers) = (&read.parts[at], &upstream.followers);
-        let first = match spreads {
-            true => followers.routes.for_read(part.id, rand::random::<u32>() as usize),
-            false => followers.routes.owner(part.id),
+        let first = match read.atomic.as_ref().and_then(|it| it.follower) {
+            // The region may have lost followers since.
+            Some(follower) if follower < followers.directory.followers.len() => follower,
+            _ if spreads => followers.routes.for_read(part.id, rand::random::<u32>() as usize),
+            _ => followers.routes.owner(part.id),
         };
         let shunned = match read.shunned {
             Some(follower) if self.pacing.shunned.is_empty() => &Tried::from_slice(&[follower]),
@@ -212,6 +214,9 @@ impl Connection {
         upstream: &mut Upstream,
     ) {
         let Some((read, at)) = unanswered(&mut self.queue, answer.waiter) else { return };
+        if read.catch_up().is_some() {
+            return self.take_catch_up(answer.waiter.number, &answer.values[0], follower, upstream);
+        }
         let (number, part) = (answer.waiter.number, &mut read.parts[at]);
         part.attempts_in_flight -= 1;
         let (slot, fails_whole_read) = (part.slot, read.as_array && !answer.has_items);

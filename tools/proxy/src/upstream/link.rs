@@ -79,7 +79,7 @@ enum Expected {
     CaughtUp,
     /// A ping, behind which later commands are held.
     Gate,
-    /// The reply to `CLIENT LOAD`, `ORDER`, `SLACK` or `WROTE`. A follower of an earlier release may lack the command, and serves without it.
+    /// The reply to `DISCARD`, or to `CLIENT LOAD`, `ORDER`, `SLACK` or `WROTE`. A follower of an earlier release may lack the command, and serves without it.
     Setting,
     /// The reply to `MULTI`, or to a command of its block.
     Queued,
@@ -296,6 +296,11 @@ impl Link {
         }
         self.expected.extend(std::iter::repeat_n(Expected::Queued, queued));
         self.expect(Expected::Answer(waiter)).extend_from_slice(command);
+    }
+
+    /// Ends a block that has been sent without its `EXEC`.
+    pub fn discard_block(&mut self) {
+        self.send(&[b"DISCARD"], Expected::Setting);
     }
 
     /// How many commands have had no reply, not even a ticket.

@@ -112,11 +112,12 @@ impl Store {
         Ok(())
     }
 
-    /// Must be called before a follower's report is judged, so that the log can name it if the shard then stops.
-    pub fn note_reporter(&mut self, follower: NodeId, shard: ShardId, position: &ShardPosition) {
+    /// As [`Store::observe_position`], but the log names the follower if the shard then stops.
+    pub fn receive_report(&mut self, follower: NodeId, shard: ShardId, position: ShardPosition) {
         if let Some(replica) = self.replicas.get_mut(&shard) {
-            replica.note_reporter(follower, position);
+            replica.note_reporter(follower, &position);
         }
+        self.observe_position(shard, position);
     }
 
     /// Takes a follower's report that it has seen the shard at this position. That may show a loss.
@@ -136,8 +137,16 @@ impl Store {
     }
 
     /// Takes a position that a follower was shown `age` ago. If the config takes it for a fork, it may still show a loss.
-    pub fn doubt_fork(&mut self, shard: ShardId, position: ShardPosition, age: Millis, now: Now) {
+    pub fn doubt_fork(
+        &mut self,
+        from: NodeId,
+        shard: ShardId,
+        position: ShardPosition,
+        age: Millis,
+        now: Now,
+    ) {
         let Some(replica) = self.replicas.get_mut(&shard) else { return };
+        replica.note_reporter(from, &position);
         replica.doubt_fork(&position, age, now);
         if self.is_writable() {
             self.needs_flush.insert(shard);

@@ -61,8 +61,7 @@ impl Store {
     pub fn receive_follower_answer(&mut self, answer: &FollowerAnswer, connections: &mut Connections) {
         let shard = answer.asked.question.source;
         for &position in &answer.positions {
-            self.note_reporter(answer.asked.follower, shard, &position);
-            self.observe_position(shard, position);
+            self.receive_report(answer.asked.follower, shard, position);
         }
         if self.is_writable()
             && let Some(replica) = self.replicas.get_mut(&shard)

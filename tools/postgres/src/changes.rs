@@ -160,14 +160,22 @@ impl<'s> Decoder<'s> {
             self.tables.get(&table).context("PostgreSQL sent a row of an unknown table")?
         {
             let mut hashed = Vec::new();
-            let old_row = old.map(|old| cells(old.tuple, indexes)).transpose()?;
+            let cells = |tuple| {
+                cells(tuple, indexes).with_context(|| {
+                    format!(
+                        "cannot read a row of {}. Fix it, and run again with --copy-again",
+                        projection.rule.table
+                    )
+                })
+            };
+            let old_row = old.map(|old| cells(old.tuple)).transpose()?;
             let old_key =
                 old_row.as_ref().map(|row| projection.key_of(row, &mut hashed)).transpose()?.flatten();
             let old_keys = hashed.len();
             let old_item = old_key.filter(|_| !self.left_out.has_any(&hashed));
             let (mut new_key, mut put) = (None, None);
             if let Some(new) = new {
-                let mut row = cells(new, indexes)?;
+                let mut row = cells(new)?;
                 if let Some((old, old_row)) = old.zip(old_row) {
                     // A key may be TOASTed too, and the old row then has it.
                     let meaningful = if old.is_whole { row.len() } else { projection.rule.ids.len() };

@@ -17,7 +17,7 @@ use crate::monitor::{Monitor, check_schema};
 use crate::origin::Validity;
 use crate::projection::Schema;
 use crate::replicate::{Replicator, UNIQUENESS_CHANGED};
-use crate::retry::{Temporary, is_lock_timeout, is_oversized, is_temporary};
+use crate::retry::{Temporary, impassable_row, is_lock_timeout, is_temporary};
 use crate::source::{Postgres, Server, Slot, StandIn};
 use crate::target::{Checkpoint, CheckpointStore, Progress, Target};
 
@@ -228,10 +228,9 @@ impl Migration {
             failure = replicator.write_batches(checkpoints, progress.clone()) => failure,
             failure = tokio::task::spawn_blocking(|| monitor.run()) => failure?,
         };
-        let what = if is_oversized(&error) {
-            "a row or a message of over 128 MiB".to_owned()
-        } else {
-            error.downcast::<LacksValues>()?.to_string()
+        let what = match impassable_row(&error) {
+            Some(what) => what.to_owned(),
+            None => error.downcast::<LacksValues>()?.to_string(),
         };
         // A copy of a log that has gone back would overwrite Liana.
         ensure!(replicator.has_shown_witness(), "{IMPASSABLE} {what}; run again with --copy-again");

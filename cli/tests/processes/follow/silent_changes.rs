@@ -340,6 +340,24 @@ fn assert_becomes_idle(migration: &Migration) {
     });
 }
 
+#[test]
+fn a_byte_that_is_no_utf_8_stops_it_only_in_a_mapped_column() {
+    for (encoding, is_copied_again) in [("SQL_ASCII", false), ("WIN1252", true)] {
+        let env = TestEnv::new();
+        let _server = env.serve("");
+        let migration = Migration::new(&env);
+        migration.sql(&format!("UPDATE pg_database SET encoding = pg_char_to_encoding('{encoding}')"));
+        migration.sql("CREATE TABLE old (id bigint PRIMARY KEY, name text, note text)");
+        migration.set_mapping("[[objects]]\ntable = 'old'\ntype = 'old'\nid_space = 9\ncolumns = ['name']");
+        let mut follow = migration.follow("");
+        migration.commit(r"INSERT INTO old VALUES (1, 'one', E'\x81')");
+        assert!(migration.run("--compare").contains("Compared 1 objects and links: 0 differ"));
+        assert_eq!(follow.output().contains("copied again"), is_copied_again, "{}", follow.output());
+        migration.sql(r"INSERT INTO old VALUES (2, E'\x81', '')");
+        assert!(!follow.wait().success());
+    }
+}
+
 /// PostgreSQL sends the value in hexadecimal, which is more than a message may have.
 #[test]
 fn a_huge_value_in_a_column_that_is_not_mapped_stops_nothing() {

@@ -34,7 +34,11 @@ pub enum Event {
 }
 
 impl Postgres {
-    pub fn start_stream(self, slot: &str, publication: &str, start: Lsn) -> Result<ChangeStream> {
+    pub fn start_stream(mut self, slot: &str, publication: &str, start: Lsn) -> Result<ChangeStream> {
+        // Such a database may hold any bytes. PostgreSQL would check every column for UTF-8, and the decoder checks only mapped ones.
+        if self.query_one("SHOW server_encoding")? == ["SQL_ASCII"] {
+            self.set(&[("client_encoding", "SQL_ASCII")])?;
+        }
         let (slot, publication) = (slot.to_owned(), publication.to_owned());
         self.into_stream(move |connection| {
             let version = PROTOCOL_VERSION.to_string();

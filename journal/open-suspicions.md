@@ -16,7 +16,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - A bootstrap that came 0.1 s after a follower's start once overlooked the history in its saved cache.
 - Leaders that a recovery gave up can [stop the recovered side](bugs/leftovers-stop-recovered-cluster.md) if the catalog was not recovered, and once made its shards lost.
 - While rebooted voters wait for a paused leader or a dead follower, [cached reads are refused](bugs/cached-reads-refused-while-voters-await-dead-leader.md) for up to 20 s.
-- [The bound on a leader's memory for blocks](bounded-blocks.md) has gaps, and one block of caps can still stall a worker for about a second. A backup holds all of a cut's late writes in memory.
+- [The bound on a leader's memory for blocks](bounded-blocks.md) has gaps. A backup holds all of a cut's late writes in memory.
 - In the check's run of an hour, 16 writes failed 5 to 6 s after a cut of 330 s had healed. It was not traced.
 - While 15 nodes were rolled and their regions' copies changed, about 1% of renders and 0.4% of writes failed. It was not traced.
 - A paused `liana backup` in `tools_under_faults` once died with no output. It did not recur in 16 runs.

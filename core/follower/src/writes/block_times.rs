@@ -74,8 +74,9 @@ impl CrowdedCommit {
     /// Whether a block that has been turned away must now be refused. One that has only just come is always tried again.
     #[inline]
     pub fn is_too_late(&self, write: &PendingWrite, now: Millis) -> bool {
-        let needed = || (self.0.get(now) + COMMIT_SLACK).min(WRITE_TIMEOUT - COMMIT_SLACK);
-        write.was_shed && is_isolated(&write.write) && write.deadline() < now + needed()
+        // The next block may be slower than any so far. To refuse it costs little, since fresh ones want its place.
+        let needed = || (self.0.get(now) * 3 / 2).min(WRITE_TIMEOUT - COMMIT_SLACK);
+        write.was_shed && is_isolated(&write.write) && write.write.deadline.earliest() < now + needed()
     }
 
     /// As [`Overrun::note_ended`].

@@ -103,10 +103,10 @@ impl Command {
     /// How the client's write keeps its place, if it must.
     #[inline]
     pub fn pipelining(&self) -> Option<Pipelining> {
-        match *self {
-            Command::Pipelined(_, pipelining) => Some(pipelining),
-            Command::Hurried(_, pipelining, _) => pipelining,
-            _ => None,
+        if let Command::Pipelined(_, pipelining) | Command::Hurried(_, Some(pipelining), _) = *self {
+            Some(pipelining)
+        } else {
+            None
         }
     }
 

@@ -237,11 +237,10 @@ impl Share {
 impl Step {
     /// What the step asks to be locked.
     pub fn piece(&self) -> Option<(&Roles, &Share)> {
-        match self {
-            Step::Prepare { roles, share, .. } | Step::HurriedPrepare { roles, share, .. } => {
-                Some((roles, share))
-            }
-            _ => None,
+        if let Step::Prepare { roles, share, .. } | Step::HurriedPrepare { roles, share, .. } = self {
+            Some((roles, share))
+        } else {
+            None
         }
     }
 

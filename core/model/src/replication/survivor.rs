@@ -69,9 +69,11 @@ impl Survivor {
     /// If an earlier recovery has lost the delivery, nothing shows whether this copy is from after its repair.
     fn relation(&self, delivery: &ShardPosition) -> Relation {
         let has_kept = |(end, terms): &(_, FailoverLog)| terms.relation(end, delivery) == Relation::Reached;
-        match self.terms.relation(&self.end, delivery) {
-            Relation::Obsolete if self.earlier.iter().any(has_kept) => Relation::Reached,
-            relation => relation,
+        let relation = self.terms.relation(&self.end, delivery);
+        if relation == Relation::Obsolete && self.earlier.iter().any(has_kept) {
+            Relation::Reached
+        } else {
+            relation
         }
     }
 

@@ -460,28 +460,9 @@ fn changed_items(
     let mut items = BTreeMap::<Item, Planned>::new();
     // The items with a change that is to stay, and whether the last late write has removed a link that has only the window's.
     let (mut kept, mut moves_mistake) = (HashSet::new(), false);
-    // For the links that an expiry may take: the last value since the window's start, and whether a write after its end has named it.
-    let mut before_expiry = HashMap::<Item, (Option<(Value, u64, Stashed)>, bool)>::new();
+    let mut before_expiry = BeforeExpiry { shard: slice.shard, window, stash, links: HashMap::new() };
     slice.events(|event| {
-        if let Some(item) = item_named_by(&event)
-            && !item.0.is_object()
-            && ids_of(item).any(|id| window.has_expiry_of(id))
-            && !window.from.has_made(slice.shard, &event)
-        {
-            let (last, is_named) = before_expiry.entry(item).or_default();
-            if let What::Change { change: change @ FeedChange::Link { time, data, .. }, .. } = &event.what {
-                *last = Some((Value::of(change, None), *time, stash.put(data)?));
-            }
-            if *is_named && window.is_of_expiry(slice.shard, &event) {
-                let planned = items.entry(item).or_default();
-                planned.expired_in = Some(event.index);
-                if let Some((value, time, data)) = *last {
-                    (planned.earlier_value, planned.earlier) =
-                        (value, Some((Earlier::Link { time: Some(time) }, data)));
-                }
-            }
-            *is_named |= window.precedes(slice.shard, &event);
-        }
+        before_expiry.note(&event, &mut items)?;
         moves_mistake &= !matches!(event.what, What::Mark(Mark::Redo(_)));
         let What::Change { change, is_redone, .. } = &event.what else { return Ok(()) };
         let item @ (key, _) = item_of(change);
@@ -546,6 +527,45 @@ fn changed_items(
         (!is_guard || planned.earlier.is_some()) && (planned.is_of_type || concerns_others)
     });
     Ok(items)
+}
+
+/// Follows the links that one of the window's expiries may delete, to find those that a later write has named.
+struct BeforeExpiry<'p> {
+    shard: Shard,
+    window: &'p Window,
+    stash: &'p Stash,
+    links: HashMap<Item, ExpiringLink>,
+}
+
+#[derive(Default)]
+struct ExpiringLink {
+    /// Its last value since the window's start, with its time and data.
+    last: Option<(Value, u64, Stashed)>,
+    is_named_since: bool,
+}
+
+impl BeforeExpiry<'_> {
+    fn note(&mut self, event: &Event, items: &mut BTreeMap<Item, Planned>) -> Result<()> {
+        let may_expire =
+            |&item: &Item| !item.0.is_object() && ids_of(item).any(|id| self.window.has_expiry_of(id));
+        let item = item_named_by(event)
+            .filter(|item| may_expire(item) && !self.window.from.has_made(self.shard, event));
+        let Some(item) = item else { return Ok(()) };
+        let link = self.links.entry(item).or_default();
+        if let What::Change { change: change @ FeedChange::Link { time, data, .. }, .. } = &event.what {
+            link.last = Some((Value::of(change, None), *time, self.stash.put(data)?));
+        }
+        if link.is_named_since && self.window.is_of_expiry(self.shard, event) {
+            let planned = items.entry(item).or_default();
+            planned.expired_in = Some(event.index);
+            if let Some((value, time, data)) = link.last {
+                (planned.earlier_value, planned.earlier) =
+                    (value, Some((Earlier::Link { time: Some(time) }, data)));
+            }
+        }
+        link.is_named_since |= self.window.precedes(self.shard, event);
+        Ok(())
+    }
 }
 
 /// The item that the event changes, or that its write has left as it was.

@@ -454,3 +454,17 @@ impl Link {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_start_of_an_incomplete_reply_is_not_parsed_again_for_each_piece() {
+        let mut link = Link::new(0, Account::new(None), Lane::Reads, Protocol::Resp3);
+        // The last of these would be malformed, if its start were looked at.
+        for input in ["*4\r\n:1\r\n", "*4\r\n:1\r\n:2\r\n", "????????????:3\r\n"] {
+            assert!(matches!(link.take_answer(&mut input.as_bytes(), "here"), Ok(None)), "{input:?}");
+        }
+    }
+}

@@ -32,9 +32,9 @@ Two proxies, one of each build, shared a core and a standalone server. Each had 
 | Rounds | 81.4, 79.6, 84.8 | 83.7, 80.2, 84.9 |
 | Plans | 69.4, 70.4, 69.2 | 70.9, 71.5, 70.2 |
 
-That is 1% to 2%.
+Later, with the two builds' ports swapped and a busier machine, rounds took 96.1, 93.6 and 88.2 against 95.7, 92.8 and 87.6, and plans 80.9, 76.9 and 62.0 against 79.7, 75.2 and 62.0. So it costs about 1%, and a little more for plans.
 
 ## Fuzzing
 
 Only the plans' interpreter had been fuzzed. `liana-fuzz proxy` now sends the followers' fuzzed commands through a real relay to a follower in memory, with replies in pieces and links that break.
-Three million inputs found nothing. It does not reach the sockets, TLS or the sweep, and its data is too small to fill a connection.
+Five million inputs found nothing, and a hang that we planted in blocks was found within 20,000. It does not reach the sockets, TLS or the sweep, and its data is too small to fill a connection.

@@ -33,6 +33,7 @@ If the ordering copy has passed that position, it has the longer prefix. The rep
 | To refuse, and ask the operator | Nobody can judge thousands of links, and conditional writes are refused meanwhile. |
 
 A shard that serves between the two recoveries can take an add which the other then loses. So a side gives way only if it has not been written since its copy ended. That first went by the list's version at the scan, which left the link in any list that a client or an interrupted repair had written. The repair now asks for the link's own version.
+A copy that has diverged counts as having ended where it did so, since the other cannot have deleted what a branch has added. An independent test suspected that case, and only a unit test has it.
 The same rule decides between two values, where the later `TIME` used to win. The link still stays if a copy was damaged, or the two differ in a bulk load: a salvaged copy's missing rows and cursors prove nothing, and we have not tried to trust its readable parts.
 By reading, two copies that are both from between an earlier recovery and its repair can be misjudged, since the config counts them as repaired.
 

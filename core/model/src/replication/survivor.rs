@@ -38,7 +38,7 @@ pub struct Survivor {
 pub struct Outdated {
     /// Whether it is that of the ordering shard.
     pub is_ordering: bool,
-    /// A link with a higher version has been written since.
+    /// A link with a higher version has been written since, or on a branch of which the other copy knows nothing.
     pub end: Version,
 }
 
@@ -60,7 +60,7 @@ impl Survivor {
             _ if self.load.is_none() || self.load != other.load => None,
             Relation::Reached => Some(Outdated { is_ordering: false, end: other.end.version }),
             Relation::NotReached | Relation::Diverged => {
-                Some(Outdated { is_ordering: true, end: self.end.version })
+                Some(Outdated { is_ordering: true, end: self.last_shared(own, other) })
             }
             Relation::Obsolete | Relation::Forgotten => None,
         }
@@ -79,7 +79,7 @@ impl Survivor {
 
     /// A version up to which this copy of the shard `own` has all that the other shard has had from it. An old disk may have gone on in
     /// terms of its own, so no term counts that could have begun after the lost ones.
-    pub fn last_shared(&self, own: ShardId, other: &Survivor) -> Version {
+    fn last_shared(&self, own: ShardId, other: &Survivor) -> Version {
         let Some(&Some(delivery)) = other.deliveries.get(&own) else { return 0 };
         if delivery.nonce == self.end.nonce
             || self.terms.relation(&self.end, &delivery) == Relation::NotReached
@@ -134,13 +134,10 @@ mod tests {
             );
         }
         assert_eq!(is_outdated(None), None);
-        for (nonce, version, shared) in [(1, 150, 100), (7, 250, 100), (2, 350, 300)] {
-            let deliveries = [(0, Some(position(5, nonce, version)))].into();
-            assert_eq!(
-                ordering.last_shared(0, &Survivor { deliveries, ..ordering.clone() }),
-                shared,
-                "{nonce}"
-            );
+        for (nonce, version, end) in [(1, 150, 100), (7, 250, 100), (2, 350, 300)] {
+            let other =
+                Survivor { deliveries: [(0, Some(position(5, nonce, version)))].into(), ..ordering.clone() };
+            assert_eq!(ordering.compare(0, &other), Some(Outdated { is_ordering: true, end }), "{nonce}");
         }
         let loaded = Survivor { load: Some(1), ..ordering.clone() };
         assert_eq!([&ordering, &loaded].map(|other| ordering.compare(0, other).is_some()), [true, false]);

@@ -117,8 +117,8 @@ async fn gather_evidence(
         None => Evidence::None,
         Some(copy) if now.awaits_repair(other) => Evidence::Outdated(copy),
         Some(Outdated { is_ordering: false, .. }) => Evidence::NothingLost,
-        Some(Outdated { is_ordering: true, .. }) => {
-            let changed = changed_links(cluster, shards, own.last_shared(ordering, &others), now).await?;
+        Some(Outdated { is_ordering: true, end }) => {
+            let changed = changed_links(cluster, shards, end, now).await?;
             changed.map_or(Evidence::None, Evidence::Lost)
         }
     })

@@ -11,6 +11,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - `liana follow` once exited with "Connection reset" while it and Liana were killed at random. It was not traced.
 - A first `liana changes` into a pipe of another user begins with an empty line, since it may not mark that pipe.
 - After a recovery, `liana status` once listed an unfinished purge with 400 links left. Nobody checked whether it went on.
+- By reading, one slow leader still [narrows the window of writes](bugs/slow-leader-sheds-for-all.md) for every shard, which could shed a bulk load to the others.
 - A leader still has [one network thread](leader-rounds.md#the-network-thread), which by our estimate fills when about 14 cores are busy.
 - By reading, a step of a follower's clock can still [refuse a held write that is rerouted](bugs/clock-step-expires-held-write.md).
 - `liana-sim --isolation --seeds 8134` has an atomic read refused with no fault, at bda735c4. It was not traced. In a like failure of seed 234, the read had been sent during the faults, and the check counted it by when it ended.

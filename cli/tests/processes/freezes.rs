@@ -80,6 +80,25 @@ fn a_follower_answers_the_reads_of_connections_that_it_accepts_on_waking_from_a_
     assert!(replies.ends_with("\r\n+OK\r\n"), "{replies:?}");
 }
 
+#[test]
+fn a_follower_answers_the_write_of_a_connection_that_is_opened_just_after_a_long_suspend() {
+    let env = TestEnv::with_fault_injection();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --threads 1");
+    let ask = |command: &str| {
+        let mut socket = TcpStream::connect(dev.node(FROZEN).client.as_ref().unwrap()).unwrap();
+        socket.write_all(format!("{command}\r\nQUIT\r\n").as_bytes()).unwrap();
+        read_until_closed(socket)
+    };
+    dev.fault(&format!("pause {FROZEN}"));
+    pretend_suspend(&dev.data_folder(FROZEN), 600);
+    dev.fault(&format!("resume {FROZEN}"));
+
+    // By the second answer, the follower has noticed the suspend, and has emptied its backlog since.
+    (0..2).for_each(|_| assert_eq!(ask("PING"), "+PONG\r\n+OK\r\n"));
+    let replies = ask("OBJ.PUT 1 post new");
+    assert!(replies.ends_with("\r\n+OK\r\n"), "{replies:?}");
+}
+
 /// The steps of the clock are too short to count as a freeze of the follower.
 #[test]
 fn a_follower_makes_no_keyed_write_that_has_waited_for_its_client_to_read_or_to_send_the_rest() {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use liana_model::Millis;
+use liana_protocol::input_age::BACKLOG_DRAIN_TIME;
 use mio::net::TcpStream;
 use tokio::net::UnixStream;
 use tokio::sync::SetOnce;
@@ -36,7 +37,9 @@ impl LocalAcceptor {
         let (ours, theirs) = UnixStream::pair()?;
         let theirs = TcpStream::from_std(OwnedFd::from(theirs.into_std()?).into());
         metrics.client_connections.inc();
-        worker.send_client(NewClient { stream: theirs, origin: Origin::InProcess, address, accepted_at });
+        // The HTTP server does not say when its backlog was last empty.
+        let opened_after = accepted_at.saturating_sub(BACKLOG_DRAIN_TIME);
+        worker.send_client(NewClient { stream: theirs, origin: Origin::InProcess, address, opened_after });
         Ok(ours)
     }
 }

@@ -67,8 +67,8 @@ pub struct NewClient {
     pub origin: Origin,
     /// The client's own address.
     pub address: SocketAddr,
-    /// When the client's own connection was accepted, or shortly before.
-    pub accepted_at: Millis,
+    /// The connection has waited in no backlog before this time.
+    pub opened_after: Millis,
 }
 
 /// How a client has reached the follower.

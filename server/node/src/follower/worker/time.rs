@@ -11,7 +11,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use liana_model::Millis;
-use liana_protocol::input_age::{BACKLOG_DRAIN_TIME, LONG_FREEZE};
+use liana_protocol::input_age::LONG_FREEZE;
 
 use super::Worker;
 use crate::clock;
@@ -39,14 +39,14 @@ impl Worker<'_> {
             seconds,
             "a thread has not run for a long time, so its clients must reconnect to write"
         );
-        self.node.trusts_from.fetch_max(self.thread_state.now.steady + BACKLOG_DRAIN_TIME, Relaxed);
+        self.node.trusts_from.fetch_max(self.thread_state.now.steady, Relaxed);
         for (_, client) in &mut self.clients {
             client.session.distrust_input();
         }
     }
 
     /// Whether a connection was accepted before the last long freeze, or may have spent it in a listener's backlog.
-    pub(super) fn may_have_waited_through_freeze(&self, accepted_at: Millis) -> bool {
-        accepted_at < self.node.trusts_from.load(Relaxed)
+    pub(super) fn may_have_waited_through_freeze(&self, opened_after: Millis) -> bool {
+        opened_after < self.node.trusts_from.load(Relaxed)
     }
 }

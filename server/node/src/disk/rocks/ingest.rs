@@ -158,6 +158,10 @@ impl RocksEngine {
                     _ = view.instance.db.flush_cf(view.instance.family(space));
                     may_flush = true;
                 }
+                Err(error) if view.instance.has_gap() => {
+                    *write_lock = Err(DiskError::Failed(error.to_string()));
+                    return write_lock.clone();
+                }
                 Err(DiskError::Damaged(message)) if message.contains(&*table.to_string_lossy()) => {
                     return Err(DiskError::Failed(format!("{UNREADABLE_TABLE}: {message}")));
                 }
@@ -181,7 +185,8 @@ fn ingest_in_order(instance: &Instance, space: Space, table: &Path, may_flush: b
     let mut options = IngestExternalFileOptions::default();
     options.set_move_files(true);
     options.set_allow_blocking_flush(may_flush);
-    match instance.db.ingest_external_file_cf_opts(instance.family(space), &options, vec![table]) {
+    let ingest = || instance.db.ingest_external_file_cf_opts(instance.family(space), &options, vec![table]);
+    match instance.while_ingesting(ingest) {
         Err(error) if error.kind() == ErrorKind::InvalidArgument && !may_flush => return Ok(false),
         result => result.map_err(classify)?,
     }

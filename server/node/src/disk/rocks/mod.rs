@@ -76,7 +76,7 @@ pub struct RocksEngine {
     /// The current database and its unreadable ranges. A repair replaces both at once.
     view: RwLock<Arc<StoreView>>,
     /// Ordinary writes hold this lock in shared mode. A repair, an ingestion, and a write that changes the unreadable
-    /// ranges hold it exclusively. After a repair has failed, it contains the error that every later write returns.
+    /// ranges hold it exclusively. After a repair or an ingestion has failed, it contains the error that every later write returns.
     write_lock: RwLock<Result<()>>,
     /// `None` if the store is open for reading only.
     synced_position: Option<SyncedPositionWriter>,
@@ -209,7 +209,7 @@ impl RocksEngine {
             .as_ref()
             .ok_or_else(|| DiskError::Failed("the store is read-only".into()))?;
         let instance = &self.view().instance;
-        let sequence = instance.db.latest_sequence_number();
+        let sequence = instance.last_sequence();
         self.metrics.durations.time("sync", || {
             instance.sync()?;
             synced_position.advance(sequence).map_err(io_failure)
@@ -218,7 +218,7 @@ impl RocksEngine {
 
     /// The sequence number of the latest write. The next [`Self::sync`] covers it.
     pub fn last_sequence(&self) -> u64 {
-        self.view().instance.db.latest_sequence_number()
+        self.view().instance.last_sequence()
     }
 
     /// Makes the synced position durable too, so that no power cut can hide damage to the synced writes up to `through`.

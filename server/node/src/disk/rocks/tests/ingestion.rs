@@ -296,3 +296,35 @@ fn no_batch_is_logged_empty() {
     rocks.write(Batch::default().into()).unwrap();
     assert_eq!(rocks.last_sequence(), before + 1);
 }
+
+/// Leaves the store's MANIFEST room for the short edit with which an ingestion begins, and not for the one that adds its table.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn break_manifest(disk: &TestDisk) {
+    use std::os::fd::AsRawFd;
+
+    use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+    let manifest = disk.newest_file("MANIFEST").canonicalize().unwrap();
+    let mut descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let open = descriptors.find(|it| fs::read_link(it.path()).is_ok_and(|file| file == manifest)).unwrap();
+    let full = File::from(memfd_create("full", MemfdFlags::ALLOW_SEALING).unwrap());
+    full.set_len(48).unwrap();
+    fcntl_add_seals(&full, SealFlags::GROW).unwrap();
+    // SAFETY: the descriptor stays open, and RocksDB stays its only owner.
+    assert!(
+        unsafe { libc::dup2(full.as_raw_fd(), open.file_name().to_str().unwrap().parse().unwrap()) } >= 0
+    );
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_sync_after_an_ingestion_that_the_manifest_has_refused_claims_no_write_that_is_missing() {
+    let (disk, rocks) = with_ingested_table();
+    break_manifest(&disk);
+    assert!(rocks.ingest(table(&rocks, 2, 0..ROWS, 1)).is_err());
+    // Another thread may sync before the leader has closed the store.
+    _ = rocks.sync();
+    _ = rocks.save_synced_position(rocks.last_sequence());
+    drop(rocks);
+    disk.assert_intact(&disk.open());
+}

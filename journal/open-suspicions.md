@@ -38,6 +38,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - In seed 174050253, at c1588989 and in format 10, a write got `OVERLOADED` after 3.4 s behind a keyed block and its retry, while the cluster config was changing. That breaks promise 6. It resembles [the shedding after a slow turn](bugs/slow-turn-sheds-writes-that-could-finish.md), but was not traced to it.
 - In seed 174067904, at c1588989, a command got `UNAVAILABLE` after the faults had healed, because its link type was unknown and no fresh copy of the catalog could be reached. It was not traced.
 - A keyed add [whose shards have moved between many retries](bugs/refused-add-keeps-its-placement.md) can need more round trips than its deadline allows.
+- By reading, many large blocks of retypes at once, or one on a replica whose disk is far smaller than its primary's, can still [fill a small disk again and again](bugs/large-block-refills-small-disk.md).
 - A flood of large merges or ranges [made up to 0.5% of another client's reads late](../docs/benchmarks.md#overload-and-greedy-neighbours).
 - `no_primary_moves_between_bursts_of_writes_however_slow_all_disks_are` once saw an idle primary move, with reads of up to 20 s on every disk, when further messages had shifted the story's random numbers. It was not traced.
 - On a slow disk, a leader [needs 7 s to open 255 shards](bugs/slow-opening.md), and longer after a rollback or a salvage.

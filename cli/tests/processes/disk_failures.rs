@@ -374,6 +374,32 @@ fn deleting_a_quarter_frees_it_on_a_disk_that_is_small_for_its_buffers_and_that_
 }
 
 #[test]
+fn a_block_that_would_fill_a_small_disk_as_it_is_applied_is_refused_and_its_parts_are_not() {
+    const LINKS: u64 = 400;
+    let env = TestEnv::new();
+    let volume = Volume(env.path("volume"));
+    fs::create_dir(&volume.0).unwrap();
+    volume.mount("size=96m");
+    let server =
+        env.spawn(&format!("serve --data volume/data --port {} --feed-size 0", env.port)).await_ready();
+    let mut db = Client::connect(&env.address());
+    ["draft", "sent"].iter().for_each(|kind| _ = db.call::<redis::Value>(&format!("LINK.DEFINE {kind}")));
+    for id in 0..LINKS {
+        let data = incompressible((0..4000).map(|n| id * 4096 + n));
+        eventually("the link is added", || {
+            db.try_call::<redis::Value>(&format!("LINK.ADD 1 draft {id} DATA {data}")).is_ok()
+        });
+    }
+    let mut retype = |ids: std::ops::Range<u64>| {
+        db.block::<redis::Value>(ids.map(|id| format!("LINK.RETYPE 1 draft {id} sent")))
+    };
+
+    assert!(retype(0..LINKS).is_err_and(|error| error.to_string().contains("without filling it")));
+    eventually("a small block is taken", || retype(0..20).is_ok());
+    assert!(!server.output().contains("the disk failed"), "{}", server.output());
+}
+
+#[test]
 fn writes_succeed_with_one_failed_disk_of_three_and_are_refused_with_two() {
     let env = TestEnv::with_fault_injection();
     let mut writes = RecordedWrites::default();

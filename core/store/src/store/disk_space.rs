@@ -21,8 +21,16 @@ use crate::{FeedAllowances, TICK};
 const DIAL_TICKS: u64 = 3000 / TICK;
 /// Word of a full disk is dropped at this age. It needs three heartbeats at most to reach every leader.
 const RUMOUR_TICKS: u64 = 2400 / TICK;
+/// A retype is small in the log, but may move 64 KiB on each of a link's two sides. Until a block of them is applied, those bytes
+/// are in the feed, a spill file, a table, the write-ahead log and a flush. A small disk's headroom does not hold that.
+const DISK_PER_RETYPE: u64 = 2 * 5 * (64 << 10);
 
 impl Store {
+    /// Tells the store how many bytes of its own disk are free.
+    pub fn set_free_disk(&mut self, bytes: Option<u64>) {
+        self.disk_space.free = bytes;
+    }
+
     /// Tells the store whether its own disk is nearly full.
     pub fn set_disk_is_nearly_full(&mut self, is_nearly_full: bool, connections: &mut Connections) {
         if std::mem::replace(&mut self.disk_space.is_nearly_full, is_nearly_full) != is_nearly_full {
@@ -127,6 +135,10 @@ impl Store {
         };
         if replica.term_for_commands().is_none() || !write.operation.access().adds_data() {
             return Ok(());
+        }
+        let needed = write.operation.access().cost().retypes as u64 * DISK_PER_RETYPE;
+        if self.disk_space.free.is_some_and(|free| free < needed) {
+            return Err(Refusal::DiskFull(self.node.id));
         }
         let members = replica.members();
         if let Some(voter) = members.all_voters().find(|&voter| self.is_nearly_full(voter) == Some(true))

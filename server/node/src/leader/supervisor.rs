@@ -91,10 +91,11 @@ impl<'a> Supervisor<'a> {
         let metrics = &self.node.context.metrics.disk;
         let is_nearly_full = self.space.check(metrics.table_bytes.get() as u64);
         metrics.nearly_full.set(is_nearly_full.into());
-        self.node
-            .leaders
-            .iter()
-            .for_each(|leader| leader.lock().set_disk_is_nearly_full(is_nearly_full || read_only));
+        for leader in &self.node.leaders {
+            let mut leader = leader.lock();
+            leader.set_disk_is_nearly_full(is_nearly_full || read_only);
+            leader.set_free_disk(self.space.free());
+        }
     }
 
     fn measure_disk(&mut self, read_only: bool) {

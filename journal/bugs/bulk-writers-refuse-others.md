@@ -6,7 +6,7 @@
 
 **Cause.** A shard's writes waited in one queue, in the order of their arrival. Only reads were admitted in turns.
 
-**Fix.** Each connection has a line of its own, and the lines are [served in turns, by bytes](../../core/follower/src/writes/fair_queue.rs). The small writes then took 0.7 s, and none was refused.
+**Fix.** Each connection has a line of its own, and the lines are [served in turns, by bytes](../../core/follower/src/fair_queue.rs). The small writes then took 0.7 s, and none was refused.
 
 **Test.** The story `a_small_write_does_not_wait_behind_other_connections_bulk_loads`.
 

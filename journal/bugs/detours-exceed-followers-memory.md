@@ -6,7 +6,7 @@
 
 **Cause.** Every shard was on [a detour](../../core/follower/src/fallback/detour.rs), and each kept 256 KiB of changes, which is 64 MiB in all. That count also left out the index, and each kept change pinned the buffer in which it had arrived.
 
-**Fix.** A shard keeps at most an equal share of 24 MiB, counted with its index, and the changes are copied. The same run now peaks at 142 MiB.
+**Fix.** A shard keeps at most an equal share of 24 MiB, counted with its index, and the changes are copied. The same run now peaks at 143 MiB, and one with 1,024 shards at 159.
 
 **Test.** `the_detours_of_many_shards_keep_little_in_all_and_none_of_the_buffers_that_changes_came_in`, and `limits/follower_without_its_leader_exceeds_margin.py`.
 

@@ -1,6 +1,6 @@
 # Contended isolated blocks ended in `UNKNOWN` with no fault
 
-**Status: fixed,** from format 14 on.
+**Status: fixed,** from format 14 on, except on very slow disks.
 
 **Who found it.** Two independent tests, of the promises and of the limits. A test of transactions had the lead on slow disks.
 
@@ -32,7 +32,7 @@ And a holder was cancelled 3 s after it had *come*. Under contention a block get
 **A failed attempt.** The overrun at first only faded with time. An outage looks like a slow commit, so after one, blocks were refused at the first lock that they met. Seed 351 of `liana-sim --isolation` showed it.
 A block that is made now corrects the overrun, and it takes at most half of the wait.
 
-**Test.** The stories in `isolated_contention.rs`, and the unit tests in `tests/isolation/deadlines.rs`.
+**Test.** The stories in `isolated_contention.rs`, and the unit tests in `tests/isolation/deadlines.rs`. The story about an outage guards against the failed attempt, and was not run against it.
 
 **Cost.** A new command and a new step in format 14. A single write that has not waited pays one comparison. A block's round trips are worked out once more at its follower.
 A write that has waited at its follower, or that spans distant regions, may be refused sooner than after 2.5 s.
@@ -40,5 +40,13 @@ If a shard other than the decider fails under a block that had waited, the abort
 
 ## What is left
 
-On disks so slow that the config's round trips are far off, the first seconds of a contention can still end in `UNKNOWN`, until the overrun has been measured.
+On very slow disks, some blocks still end in `UNKNOWN`, which is [a known issue](../../docs/known-issues.md). The overrun must first be measured, and it leaves half of the wait.
+In the simulator's three regions, 30 clients contended for one counter. These are the replies of 20 s, after as long a warm-up.
+
+| Syncs of up to | Made, in format 13 | `UNKNOWN` | Made, in format 14 | `UNKNOWN` |
+|---|---|---|---|---|
+| 300 ms | 23 | 1 | 25 | 0 |
+| 400 ms | 7 | 53 | 16 | 2 |
+| 500 ms | 3 | 96 | 11 | 21 |
+
 A relayed write has the whole 2.5 s at its own shard.

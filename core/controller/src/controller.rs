@@ -18,6 +18,7 @@ use crate::lending::Lending;
 use crate::moves::{self, Evidence};
 use crate::observations::Observations;
 use crate::reconciler::Reconciler;
+use crate::recoveries;
 use crate::report::Reporter;
 use crate::slots::Slots;
 use crate::slow_nodes::SlowNodes;
@@ -198,8 +199,8 @@ impl Controller {
         if config.format() >= Format::BOUNDED && config.is_carried_over() {
             return config.finalized(config.format()).ok().map(Change::step);
         }
-        self.absences
-            .next(config, now)
+        recoveries::next(config, &self.seen)
+            .or_else(|| self.absences.next(config, now))
             .or_else(|| self.forgetting.next(config, &self.seen))
             .or_else(|| self.slots.next(config, &self.seen))
             .or_else(|| self.slow_nodes.next(config, self.balance.largest_size(), now))

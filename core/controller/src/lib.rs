@@ -6,6 +6,7 @@
 //! ```text
 //!  leaders --- answers ---> observations ---> absences   who is away, overdue or back
 //!     ^                                  +--> forgetting for whom restarted voters need not wait
+//!     |                                  +--> recoveries which shards an operator has recovered
 //!     |                                  +--> slots      which followers have come or gone, and the next slots to hand over
 //!     |                                  +--> slow nodes whose machines are slow, or have recovered
 //!     |                                  +--> lending    the slots that slow, absent or cold followers leave to their substitutes
@@ -32,6 +33,7 @@ mod lending;
 mod moves;
 mod observations;
 mod reconciler;
+mod recoveries;
 mod report;
 mod slots;
 mod slow_nodes;

@@ -46,6 +46,10 @@ fn details(store: &Store, now: Now) -> SurveyDetails {
         details.positions.extend(sound.map(|replica| (replica.shard(), replica.position())));
         let voters = store.replicas().filter(|it| it.is_primary()).flat_map(|it| it.members().all_voters());
         details.muted_voters.extend(voters.filter(|&voter| config.is_muted(voter)));
+    } else {
+        let is_news =
+            |it: &&Replica| config.lacks_recovery(it.shard(), it.history()) && has_majority(it, now);
+        details.positions.extend(store.replicas().filter(is_news).map(|it| (it.shard(), it.position())));
     }
     details
 }

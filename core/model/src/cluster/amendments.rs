@@ -59,9 +59,10 @@ impl Topology {
         all.binary_search_by_key(&setting, |it| it.setting).ok().map(|place| all[place].made_in)
     }
 
-    /// The same config, with the settings that `other` has changed later. Returns `None` if there are none, or if they do not fit.
+    /// The same config, with the settings and recoveries that `other` has had later. Returns `None` if there are none, or if they do not fit.
     pub fn with_amendments_of(&self, other: &Topology) -> Option<Topology> {
         let mut draft = Draft::of(self);
+        draft.take_recovered_shards(other);
         draft.take_amendments(self, other)?;
         draft.differs_from(self).then(|| draft.into_config().ok())?
     }
@@ -169,7 +170,7 @@ impl Draft {
                 self.apply(&Edit::Unpin(shard), own).ok()?;
                 for pin in changes.upkeep.pins_of(shard) {
                     // A pin holds a rank too, so it means something only in the same group.
-                    (other.group(shard) == own.group(shard)).then_some(())?;
+                    (*other.group(shard) == self.changes.shards[usize::from(shard)].target).then_some(())?;
                     self.changes.upkeep.pinned.insert(pin);
                 }
                 return Some(());

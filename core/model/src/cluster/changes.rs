@@ -62,6 +62,9 @@ pub struct ConfigChanges {
     /// The last repair of all links.
     #[serde(default, skip_serializing_if = "is_default")]
     pub repair: super::Repair,
+    /// The recoveries that the controller has seen.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub recovered: super::RecoveredShards,
     /// What operators have changed since a recovery of the catalog, in the order of the settings. Formats before 14 have none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub amendments: Vec<super::Amendment>,

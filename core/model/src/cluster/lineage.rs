@@ -120,15 +120,17 @@ impl Topology {
     /// the recovered cluster's may have been acknowledged since, so those stand. So do all of its [amendments](super::amendments).
     fn carried_over(&self, recovered: &Topology) -> Option<Topology> {
         fail::fail_point!("overlooked-config-not-carried-over", |_| None);
+        let mut draft = Draft::of(self);
+        draft.take_recovered_shards(recovered);
         let keeps_move = |shard| {
-            let (own, theirs) = (self.placement(shard), recovered.placement(shard));
+            let (own, theirs) = (&draft.changes.shards[usize::from(shard)], recovered.placement(shard));
             own.arrived >= theirs.arrived && own.voter_changes.includes_last_of(&theirs.voter_changes)
         };
         let keeps_all = recovered.check_successor(self).is_ok()
             && self.changes().removed.is_superset(&recovered.changes().removed)
             && self.shards().all(keeps_move);
         let start = ShardPosition { history: recovered.version().history, ..ShardPosition::default() };
-        let mut draft = keeps_all.then(|| Draft::of(self))?;
+        keeps_all.then_some(())?;
         draft.changes.committed_at = Some(start);
         draft.take_settings(recovered);
         draft.take_amendments(self, recovered)?;

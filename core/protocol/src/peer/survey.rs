@@ -54,7 +54,8 @@ pub struct SurveyDetails {
     pub epoch: u64,
     /// The nodes that are connected to it.
     pub connected: Vec<NodeId>,
-    /// Its replicas' positions, while a node may be about to be [forgotten](liana_model::cluster::Absentees).
+    /// Its replicas' positions, while a node may be about to be [forgotten](liana_model::cluster::Absentees). Otherwise only
+    /// those of its primaries whose recoveries the config lacks.
     pub positions: Vec<(ShardId, ShardPosition)>,
     /// Its own, and those of the followers that attend it.
     pub vitals: Vec<(NodeId, Vitals)>,

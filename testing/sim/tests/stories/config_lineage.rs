@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use liana_leader::operator;
-use liana_model::cluster::{Edit, Policy, Role, Succession, Topology};
+use liana_model::cluster::{ClusterSpec, Edit, Policy, Role, Succession, Survive, Topology};
 use liana_model::recovery::CopyState;
 use liana_model::{NodeId, ShardId};
+use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, SECOND, add_node};
 use liana_store::engine::MemoryEngine;
 
@@ -52,8 +53,8 @@ fn recover_restored(cluster: &mut Cluster) -> Checked {
     }
     cluster.run_for(3 * SECOND)?;
     for shard in cluster.world.topology().shards() {
-        let copy = find_copy(cluster, HOME.leader, shard, CopyState::Live).expect("the leader has a copy");
-        cluster.recover(shard, (HOME.leader, copy), &running)?;
+        let copy = running.iter().find_map(|&it| Some((it, find_copy(cluster, it, shard, CopyState::Live)?)));
+        cluster.recover(shard, copy.expect("some leader has a copy"), &running)?;
     }
     cluster.run_for(10 * SECOND)
 }
@@ -151,6 +152,45 @@ fn a_leader_that_was_silent_in_the_recovery_carries_its_config_over_with_its_mov
     assert_eq!(config_at(&cluster, HOME.follower).home(SHARD), 2);
     change_config(&mut cluster, 10..12)?;
     assert_all_have_one_config(&cluster);
+    Ok(())
+}
+
+/// The silent leader has either given its replica away in the lost moves, or got one.
+#[test]
+fn a_config_that_is_carried_over_leaves_a_recovered_shard_where_it_is() -> Checked {
+    for (shard, has_copy) in [(SHARD, false), (SHARD, true), (CATALOG, false), (CATALOG, true)] {
+        let spec = ClusterSpec { shards: CATALOG, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
+        let mut setup = Setup { spec, ..three_regions() };
+        setup.leader.runs_controller = true;
+        let (mut cluster, id) = start_cluster(setup)?;
+        cluster.clients.allow_failures();
+        let (first, follower) = (cluster.world.topology().clone(), cluster.world.tier(Role::Follower)[0]);
+        let sibling = |node| first.present_in(first.region_of(node), Role::Leader).find(|&it| it != node);
+        let voters = &first.group(shard).voters;
+        let silent = if has_copy { sibling(voters[2]).unwrap() } else { voters[2] };
+        let mut leaders = cluster.world.tier(Role::Leader);
+        leaders.retain(|&leader| leader != silent);
+        let machines = copy_machines(&cluster, &leaders);
+        for &from in voters {
+            reconfigure(&mut cluster, &[Edit::Move { shard, from, to: sibling(from).unwrap() }], 8 * SECOND)?;
+        }
+        for seconds in 600..620 {
+            let policy = Policy { repair_after_seconds: Some(seconds), ..Policy::default() };
+            reconfigure(&mut cluster, &[Edit::Policy(policy)], SECOND)?;
+        }
+        let lost = config_at(&cluster, silent);
+        restore(&mut cluster, machines, &[silent])?;
+        recover_restored(&mut cluster)?;
+        save(&mut cluster, follower, put(id, "after the recovery"))?;
+
+        cluster.world.start(silent)?;
+        cluster.run_for(20 * SECOND)?;
+        assert!(cluster.lost_shards(&cluster.world.nodes()).is_empty(), "{shard} {has_copy}");
+        assert!(config_at(&cluster, follower).epoch() > lost.epoch());
+        assert_all_have_one_config(&cluster);
+        cluster.await_healthy()?;
+        assert_eq!(data_or_error(cluster.read(follower, get_fresh(id))?), "after the recovery");
+    }
     Ok(())
 }
 

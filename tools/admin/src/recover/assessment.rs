@@ -98,7 +98,7 @@ impl LostShard {
         let (mut empty_voters, mut copies): (Vec<_>, Vec<_>) = all.into_iter().partition(ShardCopy::is_empty);
         empty_voters.retain(|copy| copy.is_voter && !is_quarantined(copy.report.state));
         find_missing_writes(&mut copies, &witnesses, loss);
-        put_best_first(&mut copies, loss);
+        put_best_first(&mut copies, empty_voters.len(), loss);
         let seen = witnesses.into_iter().filter(|witness| witness.position.version > 0);
         let furthest_seen = seen.max_by_key(|it| (it.position.history, it.position.entry.index));
         let has_one_replica = status.replicas == 1;

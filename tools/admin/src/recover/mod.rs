@@ -143,7 +143,13 @@ impl Args {
         send_orders(nodes, survey, first, &[]).await?;
         let skipped = backlogs::save(nodes, steps, assessment, self.request.ignore_unreachable).await?;
         send_orders(nodes, survey, last, &skipped).await?;
-        if self.no_wait { Ok(()) } else { progress::await_service(nodes, steps, &self.connect).await }
+        if !self.no_wait {
+            progress::await_service(nodes, steps, &self.connect).await?;
+            if steps.iter().any(Step::recovers) && !assessment.unreachable_leaders().is_empty() {
+                progress::await_record(nodes, &self.connect).await?;
+            }
+        }
+        Ok(())
     }
 
     fn command(&self) -> String {

@@ -13,9 +13,12 @@ use liana_model::ShardId;
 use liana_model::recovery::CopyState;
 use liana_security::Credentials;
 
+use super::assessment::copies;
 use super::plan::Step;
+use crate::ConnectArgs;
 use crate::nodes::{Nodes, Survey};
 use crate::poller::Poller;
+use crate::reconfigure::session::Session;
 
 /// Twice the time in which a follower that can reach a shard is promised to be current.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -55,6 +58,34 @@ pub async fn await_service(nodes: &Nodes, steps: &[Step], follower: &str) -> Res
         };
         poller.wait(message).await;
     }
+}
+
+/// An absent leader may return as soon as the command has ended. Its config undoes the recovered shards' places, unless the
+/// controller has [recorded](liana_model::cluster::RecoveredShards) their histories by then.
+pub async fn await_record(nodes: &Nodes, follower: &str) -> Result<()> {
+    let (status, survey) = (nodes.status().await, nodes.survey().await?);
+    if status.shards.last().is_none_or(|catalog| !serves(&status, catalog.shard)) {
+        return Ok(());
+    }
+    let serving = copies(&survey, |copy| copy.state == CopyState::Live && serves(&status, copy.shard));
+    let recorded = async {
+        let client = ConnectArgs::from_environment(follower).connect_from(0).await?;
+        let mut poller = Poller::default();
+        loop {
+            let config = Session::new(&client).fetch().await?;
+            if !serving.iter().any(|it| config.lacks_recovery(it.report.shard, it.report.position.history)) {
+                return anyhow::Ok(());
+            }
+            poller.wait(|| "Still waiting for the cluster config to record the recovery.".into()).await;
+        }
+    };
+    if !matches!(tokio::time::timeout(FOLLOWER_TIMEOUT, recorded).await, Ok(Ok(()))) {
+        eprintln!(
+            "warning: the follower at {follower} has no cluster config that records the recovery. Let `liana status` find a \
+             primary for the catalog before you start the absent leaders"
+        );
+    }
+    Ok(())
 }
 
 fn serves(status: &Status, shard: ShardId) -> bool {

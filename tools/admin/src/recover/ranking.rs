@@ -32,6 +32,18 @@ impl Histories {
         let is_unseen = self.0.get(&later).is_some_and(|seen| !seen.contains(&earlier));
         one.is_on_sibling_of(other) || (is_unseen && HistoryId::UNKNOWN < earlier && earlier < later)
     }
+
+    /// The histories that the operator gave up in starting `latest`, and that cannot have served since, because most of their voters
+    /// have nothing of them. A leader that was absent may bring one back, in a later era than the recovery knew of.
+    fn leftovers(&self, copies: &[ShardCopy], empty_voters: usize, latest: HistoryId) -> BTreeSet<HistoryId> {
+        let is_left_over = |&history: &HistoryId| {
+            let is_of = |copy: &&ShardCopy| copy.report.position.history == history;
+            let voters = || copies.iter().filter(|it| it.is_voter && it.report.state == CopyState::Live);
+            2 * voters().filter(is_of).count() < voters().count() + empty_voters
+                && copies.iter().filter(is_of).all(|copy| copy.report.wall_us < latest.began_us())
+        };
+        self.0.get(&latest).into_iter().flatten().copied().filter(is_left_over).collect()
+    }
 }
 
 pub fn find_missing_writes(copies: &mut [ShardCopy], witnesses: &[Witness], loss: Loss) {
@@ -103,7 +115,7 @@ fn missing_writes(copy: &CopyReport, witness: &Witness, histories: &Histories) -
 }
 
 /// Sorts the copies so that the first is the one to recommend.
-pub fn put_best_first(copies: &mut [ShardCopy], loss: Loss) {
+pub fn put_best_first(copies: &mut [ShardCopy], empty_voters: usize, loss: Loss) {
     // On one branch of history, Raft's rule finds the longest log. After a divergence the terms of the two branches
     // say nothing about each other, and their lengths little, since elections and heartbeats add empty entries.
     let counts_changes = loss == Loss::Divergence && copies.iter().all(|copy| copy.report.changes.is_some());
@@ -111,8 +123,11 @@ pub fn put_best_first(copies: &mut [ShardCopy], loss: Loss) {
     let positions = copies.iter().map(|copy| copy.report.position);
     let latest = positions.max_by_key(|it| (it.history, it.entry)).unwrap_or_default();
     let histories = Histories::of(copies);
+    let leftovers = histories.leftovers(copies, empty_voters, latest.history);
     let history_rank = |copy: &CopyReport| {
-        let has_refused = copy.state == CopyState::Live && histories.are_siblings(&copy.position, &latest);
+        let has_refused = copy.state == CopyState::Live
+            && histories.are_siblings(&copy.position, &latest)
+            && !leftovers.contains(&copy.position.history);
         if has_refused { latest.history } else { copy.position.history }
     };
     let progress = |copy: &ShardCopy| {

@@ -275,3 +275,21 @@ fn a_recovery_that_knew_nothing_of_the_present_voters_is_not_recommended_for_its
     let assessment = assess(Loss::Divergence, vec![voter("restored", restored), voter("present", present)]);
     assert_eq!(ranking(&assessment), [("present", Some((200, 210))), ("restored", Some((0, 190)))]);
 }
+
+#[test]
+fn a_history_that_was_given_up_is_recommended_only_if_it_may_have_gone_on() {
+    let recommended = |other_voters_have_it: bool, until| {
+        let mut absent = CopyReport { changes: Some(30), ..copy(at(2, 90, until)) };
+        absent.position.entry.term += liana_model::cluster::TERMS_PER_ERA;
+        absent.last_entry = absent.position.entry;
+        let position = ShardPosition { history: HistoryId(5).recovered(200 * SECOND), ..at(2, 50, 210) };
+        let supersedes = Some([HistoryId(5)].into());
+        let recovered = CopyReport { changes: Some(10), supersedes, ..copy(position) };
+        let other = if other_voters_have_it { absent.clone() } else { empty() };
+        let voters = [absent, other, empty()].map(|copy| voter("absent", copy));
+        let nodes = voters.into_iter().chain([learner("recovered", recovered)]).collect();
+        assess(Loss::Divergence, nodes).lost[0].copies[0].node.clone()
+    };
+    assert_eq!(recommended(false, 190), "recovered");
+    assert_eq!([recommended(true, 190), recommended(false, 205)], ["absent", "absent"]);
+}

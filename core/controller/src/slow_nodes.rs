@@ -6,9 +6,10 @@
 //! A leader also stands out if it is busy with the writes of a *hot* shard. That shard stays, and the others leave it.
 //!
 //! Work cannot swing back and forth. The delay is the machine's, and hardly follows the node's load. A node recovers only after it
-//! has not stood out for a long time, and that time doubles with each relapse. No copy moves back because of a recovery.
+//! has long been about as prompt as those that have taken its work, and that time doubles with each relapse. No copy moves back
+//! because of a recovery.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::cluster::{Edit, Role, SlowStage, Slowness, Topology, Vitals};
 use liana_model::{Millis, NodeId, Now, ShardId};
@@ -18,6 +19,8 @@ use crate::observations::Observations;
 
 /// A node stands out with half as much delay again as the median has, and this much more.
 const MARGIN_US: u32 = 3000;
+/// A node that is relieved *lags* with a quarter more delay than the median of the others has, and this much more.
+const LAG_MARGIN_US: u32 = 1000;
 /// A leader with many threads is not this busy because of one shard, and keeps its other shards.
 const BUSY_WITH_WRITES_PERCENT: u8 = 80;
 /// The delay is a mean over a few seconds already.
@@ -41,8 +44,9 @@ pub struct SlowNodes {
 struct Watch {
     /// The time for which it has stood out, less the time for which it has not since.
     slow_for: Millis,
-    /// For how long it has not stood out, without a break.
+    /// For how long it has been prompt, since it last stood out. The time in which it lags does not count.
     prompt_for: Millis,
+    stands_out: bool,
     hot_shard: Option<ShardId>,
 }
 
@@ -59,12 +63,18 @@ fn peer_groups(config: &Topology) -> impl Iterator<Item = Vec<NodeId>> + '_ {
         .flat_map(move |(region, _)| [Role::Leader, Role::Follower].map(|role| group(region, role)))
 }
 
-fn outliers(group: &[NodeId], vitals: &BTreeMap<NodeId, Vitals>) -> Vec<NodeId> {
-    let mut delays =
-        Vec::from_iter(group.iter().filter_map(|&node| Some((vitals.get(&node)?.delay_us, node))));
+/// The `nodes` whose delays are over the `limit` that the median of the `peers` gives.
+fn over(
+    limit: fn(u32) -> u32,
+    nodes: &[NodeId],
+    peers: &[NodeId],
+    vitals: &BTreeMap<NodeId, Vitals>,
+) -> Vec<NodeId> {
+    let delay = |node: &NodeId| vitals.get(node).map(|it| it.delay_us);
+    let mut delays = Vec::from_iter(peers.iter().filter_map(delay));
     delays.sort_unstable();
-    let Some(&(median, _)) = delays.get(delays.len().saturating_sub(1) / 2) else { return Vec::new() };
-    delays.into_iter().filter(|&(delay, _)| delay > limit(median)).map(|(_, node)| node).collect()
+    let Some(&median) = delays.get(delays.len().saturating_sub(1) / 2) else { return Vec::new() };
+    nodes.iter().copied().filter(|node| delay(node) > Some(limit(median))).collect()
 }
 
 /// The leaders that a hot shard keeps busy, each with that shard, unless they are most of the group.
@@ -88,16 +98,27 @@ fn limit(median_us: u32) -> u32 {
     median_us.saturating_add(median_us / 2).saturating_add(MARGIN_US)
 }
 
+fn lag_limit(median_us: u32) -> u32 {
+    fail::fail_point!("node-near-the-limit-recovers", |_| u32::MAX);
+    median_us.saturating_add(median_us / 4).saturating_add(LAG_MARGIN_US)
+}
+
 impl SlowNodes {
     /// Must be called in each round.
     pub fn observe(&mut self, config: &Topology, seen: &Observations) {
         let vitals = seen.vitals();
-        let mut standing_out = BTreeMap::new();
+        let (mut standing_out, mut lagging) = (BTreeMap::new(), BTreeSet::new());
         for group in peer_groups(config) {
-            standing_out.extend(outliers(&group, &vitals).into_iter().map(|node| (node, None)));
+            standing_out.extend(over(limit, &group, &group, &vitals).into_iter().map(|node| (node, None)));
             standing_out.extend(
                 busy_with_writes(&group, config, seen).into_iter().map(|(node, shard)| (node, Some(shard))),
             );
+            let (relieved, others): (Vec<_>, Vec<_>) =
+                group.iter().partition(|&&it| config.upkeep().is_slow(it));
+            // Only half of the group can be relieved, so one that merely lags must make room for one that stands out.
+            if !others.iter().any(|node| standing_out.contains_key(node)) {
+                lagging.extend(over(lag_limit, &relieved, &others, &vitals));
+            }
         }
         for node in standing_out.keys().copied().chain(config.upkeep().slow.iter().map(|it| it.node)) {
             self.watches.entry(node).or_default();
@@ -107,12 +128,14 @@ impl SlowNodes {
                 Some(&hot_shard) => Watch {
                     slow_for: (watch.slow_for + seen.step).min(*LASTING_AFTER.end()),
                     prompt_for: 0,
+                    stands_out: true,
                     hot_shard,
                 },
                 None => Watch {
                     hot_shard: None,
                     slow_for: watch.slow_for.saturating_sub(seen.step),
-                    prompt_for: watch.prompt_for + seen.step,
+                    prompt_for: watch.prompt_for + if lagging.contains(&node) { 0 } else { seen.step },
+                    stands_out: false,
                 },
             };
             if watch.prompt_for >= RECOVERED_AFTER.min(config.spec().controller.repair_after()) {
@@ -134,7 +157,7 @@ impl SlowNodes {
             let mut room =
                 (group.len() / 2).saturating_sub(group.iter().filter(|&&it| upkeep.is_slow(it)).count());
             for node in group {
-                let Some(watch) = self.watches.get(&node).filter(|it| it.prompt_for == 0) else { continue };
+                let Some(watch) = self.watches.get(&node).filter(|it| it.stands_out) else { continue };
                 let earlier = upkeep.slow.iter().find(|it| it.node == node);
                 match earlier.filter(|it| it.stage > SlowStage::Recovered) {
                     None if watch.slow_for >= SLOW_AFTER && room > 0 => {

@@ -16,13 +16,16 @@ use crate::timeouts::{KEEP_LOG_AFTER_SNAPSHOT, SNAPSHOT_SENDER_TIMEOUT};
 const MAX_REPORTED_BYTES: usize = usize::MAX / 4;
 
 impl Consensus {
-    /// Orders the healthy member that is nearest to `to` to send it a snapshot. On a tie, the primary sends it.
+    /// Orders the healthy member that is nearest to `to` to send it a snapshot. On a tie, the primary sends it. One that
+    /// is slow comes last, since the copy would add to the load that it is meant to relieve.
     pub fn order_snapshot(&mut self, to: NodeId, now: Now) {
         let me = self.node.id;
         let senders =
             self.members().all().filter(|&node| node == me || (node != to && self.is_healthy_member(node)));
-        let sender =
-            senders.min_by_key(|&node| (self.node.topology.distance(node, to), node != me)).unwrap_or(me);
+        let topology = &self.node.topology;
+        let cost =
+            |&node: &NodeId| (topology.upkeep().is_slow(node), topology.distance(node, to), node != me);
+        let sender = senders.min_by_key(cost).unwrap_or(me);
         let history = self.history();
         let Some(primary) = &mut self.as_primary else { return };
         let ordered_at_index = primary.earlier_commit_index();

@@ -8,6 +8,8 @@ use liana_model::block::{Block, BlockWrite};
 use liana_model::cluster::{ClusterSpec, LENT_PARTS, Role, Survive, Topology};
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::{NodeId, ShardId};
+use liana_protocol::peer::Message;
+use liana_protocol::peer::raft::GroupMessage;
 use liana_sim::clients::TAG;
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
@@ -203,6 +205,91 @@ fn a_leader_that_is_slow_whenever_it_has_work_is_given_it_ever_more_seldom() -> 
     }
     relieved_for.retain(|&seconds| seconds > 0);
     assert!(matches!(relieved_for[..], [30..40, 60..70, 120..130, _]), "{relieved_for:?}");
+    Ok(())
+}
+
+fn set_delay(cluster: &mut Cluster, node: NodeId, delay: Micros) {
+    cluster.world.set_latencies(node, Latencies { iteration: 2 * delay, ..cluster.world.setup().latencies });
+}
+
+/// A host that takes half of the CPU adds about as much delay as the limit allows.
+#[test]
+fn a_node_whose_delay_stays_near_the_limit_is_relieved_once() -> Checked {
+    let mut cluster = start()?;
+    let (starved, mut relieved) = ([0, 5], Vec::new());
+    for (delay, seconds) in [(3500, 6), (2500, 20), (800, 6), (2000, 50)].repeat(4) {
+        starved.into_iter().for_each(|node| set_delay(&mut cluster, node, delay));
+        let seen = watch(&mut cluster, seconds * SECOND, |it| starved.map(|node| it.upkeep().is_slow(node)))?;
+        relieved.extend(seen.into_iter().map(|(nodes, _)| nodes));
+    }
+    relieved.dedup();
+    assert!(relieved.is_sorted() && relieved.ends_with(&[[true, true]]), "{relieved:?}");
+    starved.into_iter().for_each(|node| set_delay(&mut cluster, node, 500));
+    let is_well = |it: &Cluster| starved.iter().all(|&node| !it.world.topology().upkeep().is_slow(node));
+    assert!(cluster.run_until(35 * SECOND, is_well)?);
+    Ok(())
+}
+
+/// Three regions of three leaders, as on the hosts that showed this.
+fn start_in_three_regions() -> Checked<Cluster> {
+    let spec = ClusterSpec { shards: SHARDS, copies: 2, ..ClusterSpec::uniform(3, 3, 1, Survive::Region) };
+    let mut setup = Setup { spec, ..three_regions() };
+    setup.leader.runs_controller = true;
+    let mut cluster = Cluster::ready(setup)?;
+    cluster.clients.allow_failures();
+    Ok(cluster)
+}
+
+#[test]
+fn a_slow_leader_does_not_recover_because_another_has_slowed_down() -> Checked {
+    let mut cluster = start_in_three_regions()?;
+    set_delay(&mut cluster, 0, 6 * MS);
+    cluster.run_for(20 * SECOND)?;
+    let epoch = cluster.world.topology().epoch();
+    for delay in [5 * MS, 0] {
+        set_delay(&mut cluster, 1, delay);
+        cluster.run_for(45 * SECOND)?;
+        assert!(cluster.world.topology().upkeep().is_slow(0) && cluster.world.topology().epoch() == epoch);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_is_a_little_slow_makes_room_for_one_that_stands_out() -> Checked {
+    let mut cluster = start_in_three_regions()?;
+    set_delay(&mut cluster, 0, 6 * MS);
+    cluster.run_for(10 * SECOND)?;
+    set_delay(&mut cluster, 0, 2 * MS);
+    set_delay(&mut cluster, 1, 15 * MS);
+    cluster.run_for(40 * SECOND)?;
+    assert_eq!([0, 1].map(|leader| cluster.world.topology().upkeep().is_slow(leader)), [false, true]);
+    Ok(())
+}
+
+#[test]
+fn a_slow_leader_is_not_asked_for_the_copy_that_relieves_it() -> Checked {
+    let spec = ClusterSpec { shards: SHARDS, copies: 2, ..ClusterSpec::uniform(3, 4, 1, Survive::Region) };
+    let mut setup = Setup { spec, ..three_regions() };
+    (setup.leader.runs_controller, setup.leader.store.log_entries) = (true, 32);
+    let mut cluster = Cluster::ready(setup)?;
+    cluster.clients.allow_failures();
+    let before = copies(cluster.world.topology());
+    let shard =
+        (0..SHARDS).find(|&it| [0, 1].iter().all(|node| before[usize::from(it)].contains(node))).unwrap();
+    let follower = cluster.world.tier(Role::Follower)[0];
+    for id in cluster.ids_on(shard).take(200) {
+        save(&mut cluster, follower, put(id, "before"))?;
+    }
+    cluster.world.take_captured();
+    set_slow(&mut cluster, &[0, 1], true);
+    cluster.run_for(20 * SECOND)?;
+    let sent = cluster
+        .world
+        .take_captured()
+        .into_iter()
+        .filter(|it| matches!(it.2, Message::Group { message: GroupMessage::Snapshot(_), .. }));
+    let senders = BTreeSet::from_iter(sent.map(|(from, ..)| from));
+    assert!(!senders.is_empty() && senders.is_disjoint(&[0, 1].into()), "{senders:?}");
     Ok(())
 }
 

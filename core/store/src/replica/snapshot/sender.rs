@@ -58,7 +58,12 @@ impl Replica {
         now: Now,
     ) {
         if !self.can_follow_order(primary, &order) {
-            self.report_progress(primary, order, SnapshotProgress::Unable, connections, now);
+            // An order can overtake the news that its receiver's membership is committed, and the primary will repeat it.
+            let is_early =
+                !self.members().has(order.to) && self.consensus.logged_members().any(|it| it.has(order.to));
+            if !is_early {
+                self.report_progress(primary, order, SnapshotProgress::Unable, connections, now);
+            }
             return;
         }
         let existing = self.snapshots.outgoing.get_mut(&order.to);

@@ -11,6 +11,7 @@ SLOW_TESTS += all_of_its_many_local_replicas_lag none_of_its_many_shards_has_a_p
 SLOW_TESTS += expiries::a_burst_of the_cluster_ends_a_load_whose_tool_has_gone
 SLOW_TESTS += a_correct_server_passes_every_workload record::connection::tests:: backup::bucket::
 SLOW_TESTS += disk::rocks::tests::segments:: a_pass_beside_a_trickle no_link_between_two_shards one_snapshot_is_enough
+SLOW_TESTS += whoever_fails_during_a_change
 
 # These tests mount file systems, and fail without root. Outside CI, another user's run leaves them out, and says so.
 ROOT_TESTS := across_machines a_real_file_system_that_fills_up deletes_make_room_on_a_disk a_compaction_that_has_run_out_of_space
@@ -143,9 +144,10 @@ test-backup: build ## Test continuous backups against an S3 server and lost regi
 test-dist: dist ## Install and run each part of a release, as root; it needs containers
 	@scripts/test/dist.sh
 
-seeds: ## Simulate 2,500 seeds that are new each day, with debug assertions and overflow checks
+seeds: ## Simulate 2,540 seeds that are new each day, with debug assertions and overflow checks
 	first=$$(date +%y%m%d0000) && scripts/test/assertions.sh --seeds $$first..$$((first + 2000)) && \
-	    scripts/test/assertions.sh --damage --seeds $$first..$$((first + 500))
+	    scripts/test/assertions.sh --damage --seeds $$first..$$((first + 500)) && \
+	    scripts/test/assertions.sh --fleet --seeds $$first..$$((first + 40))
 
 planted-defects: ## Show that the simulator catches each planted defect
 	@scripts/test/planted-defects.sh

@@ -588,7 +588,7 @@ Its check of a shard that was never recovered is unchanged.
 
 ## Two damage seeds that still fail
 
-Both break `WritesResume`, and neither reported a wrong answer or a lost write. They are not fixed, and both are among [the known limits](../docs/reference/fault-model.md#detected).
+Both break `WritesResume`, and neither reported a wrong answer or a lost write. They were not fixed then. [The first has been since](bugs/incoming-voter-never-campaigns.md).
 Replay one with `liana-sim --damage --trace --seeds SEED`. The causes below are read from the traces, and no story confirms them yet.
 
 **Seed 40703266: neither voter of a joint consensus can be elected.** Shard 2 was moving its only vote from node 1 to node 0, when node 0's store was rolled back, so that it was rebuilding.

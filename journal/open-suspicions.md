@@ -56,7 +56,7 @@ These come from [one run on 534 cores](large-leaders.md#five-regions-on-534-core
   In São Paulo two leaders lost 60% of their time, and the third had 3.7 idle cores and a disk at a quarter of its limit. The followers shed 2.5 million reads as `misses`. With three leaders, a third of the shards have both copies on the starved two.
 - **Those followers refused writes too**, 55,000 in two regions. One probe's writes paused for 31 s, although no write found its shard without a primary.
 - Stops of one machine have since reproduced [shedding for stolen time](bugs/stolen-time-sheds-renders.md), and [for another leader](bugs/slow-leader-sheds-for-all.md), and both are fixed. No run on such hosts has shown whether that was all. A leader that lacks the time for its own shards is still shed, as it should be.
-- **The controller never settles on such hosts.** The config changed 290 times in 21 minutes (255 at 3f0fbc8e), with up to 68 of 121 shards moving at once. Machines were found slow, cleared and found slow again within a minute. Once `liana status` showed three shards without a primary, before any fault.
+- Once `liana status` showed three shards without a primary before any fault, while [the controller was swinging](bugs/slow-machines-swing.md).
 
 ## Scripts that fail on contended cores
 
@@ -111,11 +111,11 @@ No script was changed.
 - `stale_bookkeeping_undoes_later_writes.py` would pass without testing anything if a compaction came before it names its first table.
 - No story of [lost blocks](lost-blocks.md) ends in an audit, and only the first is tried against *lost-block-passes-for-new*.
 - The simulator's list of the messages that format 11 lacks is kept by hand. It does not look into a proposal's command.
-- The controller runs in one simulator seed in 50.
+- The controller runs in one simulator seed in 50, and `make test` runs only a few seeds of `--fleet`.
 
 ## The controller
 
 - On real hosts, [few of the machines that lose a third of their CPU count as slow](where-the-time-goes.md#what-stands-in-the-way).
-- On real machines, followers [shed renders while shards were copied off starved leaders](where-the-time-goes.md#the-answer-to-the-first-question), in two trials of four. d8c3579b shed none, and nor did one trial with balancing paused.
+- On real machines, followers [shed renders while shards were copied off starved leaders](where-the-time-goes.md#the-answer-to-the-first-question), in two trials of four. d8c3579b shed none, and nor did one trial with balancing paused. [Starved leaders no longer send those copies](bugs/slow-machines-swing.md#the-copies), but that has not been timed.
 - `liana-sim --controller --seeds 331` once got an unexpected `TRIMMED`. The model then lacked the feed's marks, which 1029436b corrected, and that may be why. It was not reproduced: at 5aa9ec09 the seed fails for endless moves, and with the trial of ebaa326e it passes, with or without that correction.
 - A `liana dev` of 140 nodes once did not become ready in 150 s, at a load average of about 200. Leaders accepted 1,600 connections a second, whose diallers had already hung up. The relay's backlog may have been longer than the handshake's timeout.

@@ -8,7 +8,9 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use liana_isolation::Mix;
 
-use crate::scenario::{Totals, simulate, simulate_damage, simulate_isolation, simulate_upkeep};
+use crate::scenario::{
+    Totals, simulate, simulate_damage, simulate_fleet, simulate_isolation, simulate_upkeep,
+};
 use crate::shrinking;
 
 /// The options of `liana-sim`.
@@ -26,6 +28,9 @@ pub struct Args {
     /// Run only the contests of isolated blocks, which otherwise follow one seed in 10
     #[arg(long, conflicts_with_all = ["damage", "controller"])]
     isolation: bool,
+    /// Run the controller in five regions with two copies, through one change and lasting faults
+    #[arg(long, conflicts_with_all = ["damage", "controller", "isolation"])]
+    fleet: bool,
     /// Give some limits tiny values, and end time slices at random. It needs the build of scripts/test/assertions.sh
     #[arg(long)]
     shrink: bool,
@@ -68,6 +73,8 @@ pub fn run(args: Args) -> Result<()> {
         " --controller"
     } else if args.isolation {
         " --isolation"
+    } else if args.fleet {
+        " --fleet"
     } else {
         ""
     };
@@ -97,6 +104,8 @@ fn run_seeds(args: &Args, progress: &Mutex<Progress>) {
         simulate_damage
     } else if args.controller {
         simulate_upkeep
+    } else if args.fleet {
+        simulate_fleet
     } else if args.isolation {
         |seed, trace| simulate_isolation(seed, trace, Mix::Isolated)
     } else {

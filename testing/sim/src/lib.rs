@@ -59,7 +59,8 @@ pub use cli::{Args, run};
 pub use cluster::{Cluster, HealthProblem};
 pub use random::Random;
 pub use scenario::{
-    Loader, Operator, Round, Stage, Totals, add_node, simulate, simulate_damage, simulate_isolation,
+    Loader, Operator, Round, Stage, Totals, add_node, simulate, simulate_damage, simulate_fleet,
+    simulate_isolation,
 };
 pub use time::{EPOCH, MS, Micros, SECOND, YEAR};
 pub use violation::{Checked, Promise, Violation};

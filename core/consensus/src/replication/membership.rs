@@ -6,8 +6,8 @@
 //!    [era](liana_model::cluster::VoterChanges). The old voters then become learners.
 //! 4. The group records that it has *arrived* at its target.
 //!
-//! So the group never has fewer healthy voters than before, and at each step it survives the failures that it would
-//! survive at either end. The old replicas go on serving their followers until a later cluster config removes them. A
+//! So at each step the group survives the failures that it would survive at either end. Only a leader that is away may
+//! become a voter without having caught up. The old replicas go on serving their followers until a later cluster config removes them. A
 //! deleted replica can no longer refuse a candidate with a stale log, so that config records the log position of the
 //! arrival, and every voter refuses a candidate whose log ends before it.
 //!
@@ -97,11 +97,29 @@ impl Consensus {
         let members = self.members();
         // After `liana recover`, any majority is better than one voter, and some voter may be gone for good.
         let are_ready = members.awaits_voters
-            || new_voters.iter().all(|&node| members.is_voter(node) || self.is_healthy_member(node));
+            || new_voters.iter().all(|&node| members.is_voter(node) || self.is_healthy_member(node))
+            || self.may_promote_absent(new_voters);
         next.outgoing = std::mem::replace(&mut next.voters, new_voters.to_vec());
         next.learners.retain(|node| !new_voters.contains(node));
         next.awaits_voters = false;
         if are_ready && next.is_quorum(|node| self.is_healthy_member(node)) { Some(next) } else { None }
+    }
+
+    /// A target names a voter that is away only if no other replica can have its vote. To wait for it would also hold up every later
+    /// repair. So the group goes on, if it then survives as many further failures as now, or one if the absent voters have the shard.
+    fn may_promote_absent(&self, new_voters: &[NodeId]) -> bool {
+        fail::fail_point!("move-awaits-absent-voter", |_| false);
+        let (members, topology) = (self.members(), &self.node.topology);
+        let spare = |voters: &[NodeId]| {
+            let healthy = voters.iter().filter(|&&voter| self.is_healthy_member(voter)).count();
+            healthy.saturating_sub(voters.len() / 2 + 1)
+        };
+        let mut unready =
+            new_voters.iter().filter(|&&it| !members.is_voter(it) && !self.is_healthy_member(it));
+        let may_be_empty =
+            topology.placement(self.shard).awaited_copies().any(|it| unready.clone().any(|&node| node == it));
+        let needed = if may_be_empty { spare(&members.voters) } else { spare(&members.voters).min(1) };
+        unready.all(|&node| topology.upkeep().is_away(node)) && spare(new_voters) >= needed
     }
 
     fn leave_joint_consensus(&self, mut next: Members) -> Option<Members> {

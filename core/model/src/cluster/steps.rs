@@ -49,8 +49,16 @@ impl Topology {
             .collect()
     }
 
+    /// An overdue leader stays in a target that needs all of its region's leaders, but a new copy there still makes up for it.
     fn is_repair(&self, shard: ShardId, target: &Group) -> bool {
-        self.group(shard).replicas().any(|node| self.upkeep().is_away(node) && !target.has(node))
+        let (present, upkeep) = (self.group(shard), self.upkeep());
+        let gains_copy_beside = |node| {
+            target
+                .replicas()
+                .any(|it| self.distance(it, node) == 0 && !present.has(it) && !upkeep.is_away(it))
+        };
+        let mut absences = present.replicas().filter_map(|node| upkeep.absence(node));
+        absences.any(|it| !target.has(it.node) || (it.is_overdue && gains_copy_beside(it.node)))
     }
 
     /// Whether a reconfiguration has steps left. This may plan every shard's placement, so an event loop must not call it.

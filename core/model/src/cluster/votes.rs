@@ -31,7 +31,13 @@ pub(super) fn pass_on(topology: &Topology, shard: ShardId, mut group: Group) -> 
             group.voters.iter().copied().filter(|&other| other != voter).chain([learner]).collect()
         };
         let is_better = |&learner: &NodeId| {
-            fitness(learner) < fitness(voter) && keeps_survive(topology, home, &with(learner))
+            // A change of `survive` may be held, or have yet to reach the shard, whose voters then keep their present form.
+            let keeps_form =
+                |form| [&group.voters, &with(learner)].iter().all(|it| have_form(form, topology, home, it));
+            fitness(learner) < fitness(voter)
+                && (keeps_survive(topology, home, &with(learner))
+                    || (group.voters.len() > 1
+                        && [Survive::Node, Survive::Region].into_iter().any(keeps_form)))
         };
         if let Some(heir) = group.learners.iter().copied().filter(is_better).min_by_key(|&it| fitness(it)) {
             group.voters = with(heir);
@@ -122,8 +128,12 @@ fn may_lead(topology: &Topology, home: NodeId, node: NodeId) -> bool {
 /// `home` is a leader of the region in which the shard's primary belongs.
 fn keeps_survive(topology: &Topology, home: NodeId, voters: &[NodeId]) -> bool {
     fail::fail_point!("vote-ignores-survive", |_| true);
+    have_form(topology.spec().survive, topology, home, voters)
+}
+
+fn have_form(survive: Survive, topology: &Topology, home: NodeId, voters: &[NodeId]) -> bool {
     let beside = |node| beside(topology, node, voters);
-    match topology.spec().survive {
+    match survive {
         Survive::Region => voters.iter().all(|&voter| 2 * beside(voter) < voters.len()),
         Survive::Node => 2 * beside(home) > voters.len(),
         Survive::Nothing => false,

@@ -18,6 +18,7 @@
 //! | `absent_leader` | A second run for some seeds, in which leaders restart while another stays down |
 //! | `upkeep` | A second run for some seeds, in which the controller and a `rival` repair the cluster |
 //! | `isolation` | A second run for some seeds, in which the `contenders` send isolated blocks, and an `audience` reads others with `ATOMIC` |
+//! | `lasting_faults` | The trial of `liana-sim --fleet` |
 //! | `damage` | The trials of `liana-sim --damage` |
 
 mod absent_leader;
@@ -32,6 +33,7 @@ mod faults;
 mod feed_traffic;
 mod growth;
 mod isolation;
+mod lasting_faults;
 mod loader;
 mod operator;
 mod partition_after_faults;
@@ -54,6 +56,6 @@ mod upkeep;
 pub use damage::simulate_damage;
 pub use loader::{Loader, Round};
 pub use operator::{Operator, add_node};
-pub use run::{simulate, simulate_isolation, simulate_upkeep};
+pub use run::{simulate, simulate_fleet, simulate_isolation, simulate_upkeep};
 pub use stages::Stage;
 pub use totals::Totals;

@@ -10,8 +10,8 @@ use super::state::Scenario;
 use super::totals::Totals;
 use super::traffic::Traffic;
 use super::{
-    absent_leader, bulk_load, failover, growth, isolation, partition_after_faults, random_faults,
-    reconfiguration, setup, slow_machines, throttling, upgrade, upkeep,
+    absent_leader, bulk_load, failover, growth, isolation, lasting_faults, partition_after_faults,
+    random_faults, reconfiguration, setup, slow_machines, throttling, upgrade, upkeep,
 };
 use crate::clients::{Expectations, Read};
 use crate::cluster::{Cluster, REPLY_TIMEOUT};
@@ -81,6 +81,11 @@ pub fn simulate_upkeep(seed: u64, trace: bool) -> Checked<Totals> {
         });
     }
     Ok(totals)
+}
+
+/// Runs one seed of `liana-sim --fleet`.
+pub fn simulate_fleet(seed: u64, trace: bool) -> Checked<Totals> {
+    run_with_setup(seed, trace, |random| lasting_faults::setup(seed, random), lasting_faults::run)
 }
 
 /// Draws a cluster and its traffic from the seed, and gives them to `trials`. A panic is reported as a

@@ -226,7 +226,7 @@ fn slots_to_hand_over(changes: &ConfigChanges) -> usize {
     runs.filter(|((_, owner, heir), _)| owner != heir).map(|(run, end)| end - usize::from(run.0)).sum()
 }
 
-fn check_survive(config: &Topology) -> Checked {
+pub(super) fn check_survive(config: &Topology) -> Checked {
     for shard in config.shards() {
         let voters = &config.group(shard).voters;
         let count =

@@ -431,6 +431,23 @@ fn a_leader_that_dies_while_three_voters_become_five_is_repaired() -> Checked {
     Ok(())
 }
 
+/// With one copy in each of five regions, every region must vote, and so must the one that is lost.
+#[test]
+fn a_change_that_gives_a_vote_to_a_lost_region_holds_up_no_repair() -> Checked {
+    let mut spec = ClusterSpec { shards: 10, copies: 2, ..ClusterSpec::uniform(5, 3, 1, Survive::Region) };
+    spec.controller.repair_after_seconds = Some(5);
+    let mut cluster = start(spec)?;
+    cluster.world.region(2).into_iter().for_each(|node| cluster.world.destroy(node));
+    cluster.run_for(15 * SECOND)?;
+    edit(&mut cluster, &[Edit::Copies(1), Edit::Resume(2)])?;
+    cluster.run_for(5 * SECOND)?;
+    let dead = cluster.world.topology().group(1).voters[0];
+    cluster.world.destroy(dead);
+    let is_repaired = |config: &Topology| held_by(config, dead).is_empty() && !config.is_changing();
+    assert!(cluster.run_until(60 * SECOND, |it| is_repaired(it.world.topology()))?);
+    write_to_every_shard(&mut cluster, "after")
+}
+
 #[test]
 fn a_leader_is_repaired_beside_a_lost_region_and_the_config_then_rests() -> Checked {
     let mut spec = ClusterSpec { shards: 48, copies: 2, ..ClusterSpec::uniform(5, 3, 1, Survive::Region) };
@@ -446,4 +463,9 @@ fn a_leader_is_repaired_beside_a_lost_region_and_the_config_then_rests() -> Chec
     cluster.run_for(10 * SECOND)?;
     assert_eq!(cluster.world.topology().epoch(), epoch);
     Ok(())
+}
+
+#[test]
+fn the_config_comes_to_rest_in_five_regions_whoever_fails_during_a_change() -> Checked {
+    (0..3).try_for_each(|seed| liana_sim::simulate_fleet(seed, false).map(drop))
 }

@@ -58,3 +58,19 @@ fn the_steps_end_whichever_leaders_are_away_and_their_votes_come_back_although_a
         }
     }
 }
+
+#[test]
+fn a_held_change_of_what_is_survived_keeps_no_shard_from_its_votes_and_copies() {
+    for (from, to) in [(Survive::Region, Survive::Node), (Survive::Node, Survive::Region)] {
+        let spec = ClusterSpec { shards: 5, copies: 2, ..ClusterSpec::uniform(5, 3, 1, from) };
+        let held = edited(Topology::new(spec).unwrap(), [Edit::Survive(to), Edit::Hold]);
+        let dead = held.group(0).voters[1];
+        let away = come_to_rest(edited(held, [Edit::Away(dead, 0)]), "while a leader is away");
+        assert!(away.shards().all(|shard| away.group(shard).rank(dead).is_none()), "{from:?}");
+
+        let config = come_to_rest(edited(away, [Edit::Overdue(dead)]), "while it is overdue");
+        let is_live_neighbour = |&node: &NodeId| node != dead && config.distance(node, dead) == 0;
+        let copies = |shard| config.group(shard).replicas().filter(is_live_neighbour).count();
+        assert!(config.shards().all(|shard| copies(shard) == 2), "{from:?}");
+    }
+}

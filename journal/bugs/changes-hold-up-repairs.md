@@ -1,0 +1,30 @@
+# Two kinds of change kept a dead leader from being replaced
+
+**Found by** the first 200 seeds of [`liana-sim --fleet`](../../testing/sim/src/scenario/lasting_faults.rs). It makes one change in five regions with two copies, strikes leaders at its steps, and then checks each shard's own members, and not its target.
+
+## A vote for a lost region
+
+**How it showed.** A region was lost, and the cluster went from two copies to one. Shards that had no voter there never moved. They kept their turns, so no other move began, and a leader that died later kept its votes for good.
+
+**Cause.** With one copy in each of five regions, each region votes. A primary promoted only replicas that had caught up, so it waited for the lost region, also when the target had since replaced a dead voter.
+
+**Fix.** [A leader that is away may become a voter](../../core/consensus/src/replication/membership.rs), if the group can then survive as many further failures as before, or one if that leader has the shard.
+The model of moves has always let lagging replicas join, so safety did not rest on the wait.
+
+We did not let the target fall back to three voters. The config cannot tell whether a moving shard's absent voter has its vote yet, and three voters survive fewer old disks.
+
+**Test.** `a_change_that_gives_a_vote_to_a_lost_region_holds_up_no_repair`, with the planted defect *move-awaits-absent-voter*.
+
+**Cost.** Such a shard goes from surviving two further failures to one while the region is still lost, as the change asks. A move that would leave it none still waits, and keeps its turn.
+
+## A held change of `survive`
+
+**How it showed.** While such a change was held, a dead leader's votes passed to nobody. Its shards got no new copy either, if the change needed every leader of its region.
+
+**Cause.** An heir had to give the voters the form of the new setting, which no single exchange can. And a move counted as a repair only if it dropped the dead leader.
+
+**Fix.** [An heir may also keep the voters' present form](../../core/model/src/cluster/votes.rs), and [a new copy beside an overdue leader is a repair](../../core/model/src/cluster/steps.rs).
+
+**Test.** `a_held_change_of_what_is_survived_keeps_no_shard_from_its_votes_and_copies`.
+
+**Cost.** Such a repair makes the held change for its shard, as other repairs do.

@@ -23,7 +23,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 .PHONY: build demo help lint check test test-cluster-clients seeds planted-defects upgrade-trial promises defects heavy-known-issues fuzz disk-trials model-check advisories
 .PHONY: profile dist test-dist bench bench-fleet bench-together bench-disk bench-deep bench-stalls bench-noisy bench-taobench
 .PHONY: step-compile step-profile step-checked-simulator step-tools step-lists step-clippy step-dependencies step-rust step-doctests
-.PHONY: step-without-proofs step-seeds step-assertions step-protocols step-clients step-history step-disks step-known-issues
+.PHONY: step-without-proofs step-seeds step-assertions step-protocols step-clients step-history step-secure step-disks step-known-issues
 
 ##@ Build and try
 
@@ -121,6 +121,10 @@ step-clients:
 step-history:
 	python3 -B testing/promises/run.py target/release/liana short --seed 1 --port 24000
 	$(if $(LEFT_OUT),,python3 -B testing/defects/run target/release/liana retry_repeats_part_after_recovery_from_older_copy)
+
+step-secure:
+	@PORT=24000 scripts/test/secure.sh
+	python3 -B testing/promises/run.py target/release/liana secure --seed 1 --port 24000
 
 # A reproduction's new mount namespace would keep a trial's file system mounted through its reboot, so those are hidden.
 step-disks:

@@ -55,7 +55,7 @@ TESTS = [
     Lane(["step-without-proofs"], tests_per_core=1 / 4),
     Lane(["step-protocols"], own_cores=1 / 8),
     Lane(["step-clients"], own_cores=1 / 8),
-    Lane(["step-history"], own_cores=1 / 8),
+    Lane(["step-history", "step-secure"], own_cores=1 / 8),
     Lane(["step-disks"], own_cores=1 / 8),
     Lane(["step-known-issues"], own_cores=1 / 2),
     # The last two hold Cargo's lock for minutes, and the known issues need it when they start.

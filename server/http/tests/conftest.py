@@ -1,4 +1,7 @@
-"""Servers for the tests. LIANA names the program, and PORT the first of the ports that they may use."""
+"""Servers for the tests. LIANA names the program, and PORT the first of the ports that they may use.
+
+If KEYS names a key folder, `server` uses it and has SHARDS shards, and each request has the least role that it needs.
+"""
 
 import contextlib
 import itertools
@@ -17,12 +20,20 @@ import requests
 
 LIANA = os.environ["LIANA"]
 PORT = int(os.environ["PORT"])
+KEYS = os.environ.get("KEYS")
 NUMBERS = itertools.count(1_000_000)
 
 
 def is_missing(program):
     """CI skips nothing, so there a test fails for lack of its program."""
     return not shutil.which(program) and "CI" not in os.environ
+
+
+def least_role(method, path):
+    """As docs/operate/security.md gives it."""
+    if method == "GET" or path in ("/v1/read", "/v1/plan", "/v1/changes/read"):
+        return "read"
+    return "admin" if path.startswith("/v1/link-types/") else "write"
 
 
 @dataclass
@@ -32,7 +43,14 @@ class Server:
     folder: str
 
     def __call__(self, method, path, body=None, **query):
-        return requests.request(method, self.url + path, json=body, params=query, timeout=10)
+        return self.send(method, path, json=body, params=query)
+
+    def send(self, method, path, role=None, headers=(), **options):
+        headers = dict(headers)
+        if KEYS:
+            password = os.environ[f"LIANA_{(role or least_role(method, path)).upper()}_PASSWORD"]
+            headers["authorization"], options["verify"] = f"Bearer {password}", f"{KEYS}/ca.pem"
+        return requests.request(method, self.url + path, headers=headers, timeout=10, **options)
 
     def redis(self, **options):
         """One connection of a stock client to the first follower."""
@@ -92,7 +110,7 @@ def liana(*arguments):
 def running(port, folder, *arguments):
     process = subprocess.Popen([LIANA, *arguments, folder, "--port", str(port)], stdout=subprocess.PIPE, text=True)
     try:
-        url = re.search(r"console at (http://[^/\s]+)", process.stdout.readline())[1]
+        url = re.search(r"console at (https?://[^/\s]+)", process.stdout.readline())[1]
         server = Server(url, f"127.0.0.1:{port}", folder)
         for name, inverse in [("friend", "friend"), ("close-friend", "close-friend"), ("likes", "liked-by")]:
             assert server("PUT", f"/v1/link-types/{name}", {"inverse": inverse}).status_code == 200
@@ -104,7 +122,8 @@ def running(port, folder, *arguments):
 
 @pytest.fixture(scope="module")
 def server(tmp_path_factory):
-    with running(PORT, str(tmp_path_factory.mktemp("serve")), "serve", "--data") as server:
+    flags = ["--keys", KEYS, "--shards", os.environ["SHARDS"]] if KEYS else []
+    with running(PORT, str(tmp_path_factory.mktemp("serve")), "serve", *flags, "--data") as server:
         yield server
 
 

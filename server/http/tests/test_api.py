@@ -2,13 +2,15 @@
 
 import base64
 import os
+import re
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import requests
+import pytest
+from conftest import KEYS, least_role
 
 LARGEST = str(2**63 - 1)
 
@@ -279,7 +281,7 @@ def test_concurrent_requests_each_get_their_own_answer(server):
 
 def test_a_form_cannot_write_even_from_a_browser_that_names_no_origin(server):
     body, headers = '{"type":"post","data":""}', {"content-type": "text/plain"}
-    assert requests.post(server.url + "/v1/objects", data=body, headers=headers).status_code == 415
+    assert server.send("POST", "/v1/objects", data=body, headers=headers).status_code == 415
 
 
 def test_the_change_feed_is_read_from_saved_positions(server):
@@ -294,6 +296,16 @@ def test_the_change_feed_is_read_from_saved_positions(server):
     assert server("GET", f"/v1/changes/{shard}", start=position).json() == {"changes": [change]}
     assert server("POST", "/v1/changes/read", {"after": {str(shard): position}}).json() == {"changes": []}
     assert server("POST", "/v1/changes/read", {"after": {"5000": "0"}}).status_code == 422
+
+
+@pytest.mark.skipif(not KEYS, reason="scripts/test/secure.sh runs it")
+def test_each_operation_takes_its_least_role_and_no_lower_one(server):
+    roles, paths = ["read", "write", "admin"], server("GET", "/openapi.json").json()["paths"]
+    operations = [(key.upper(), re.sub(r"{\w+}", "x", path)) for path in paths for key in paths[path] if key != "parameters"]
+    assert len(operations) > 30
+    for method, path in operations:
+        allowed = [role for role in roles if server.send(method, path, role).status_code not in (401, 403)]
+        assert allowed == roles[roles.index(least_role(method, path)) :], (method, path)
 
 
 def test_the_server_keeps_to_its_openapi_document(server, tmp_path):

@@ -67,6 +67,8 @@ AVAILABILITY = [
     judge.no_write_fails_in_a_healthy_cluster,
     judge.every_command_is_answered_within_five_seconds,
 ]
+ISOLATION_ANSWERED = [isolation.most_atomic_reads_are_answered, isolation.a_scans_call_is_answered]
+SERVED = [judge.a_valid_command_is_never_an_error, judge.an_acknowledged_write_is_saved_with_its_result]
 WITH_TOOLS = without(
     checks_in(judge, writes, feed, purges, backups, follow),
     *INCIDENTAL,
@@ -84,6 +86,10 @@ SELECTIONS = {
     # A busy machine may be late or refuse, but must never give a wrong answer.
     "safety": Selection(
         without(GENERAL, *INCIDENTAL, *SPEED, *AVAILABILITY), [judge.a_block_on_one_shard_is_one_step]
+    ),
+    # Other runs show that these checks can fail, so only those that a wrong role would break are required.
+    "secure": Selection(
+        SERVED, without(GENERAL + ISOLATION, *SERVED, *SPEED, *AVAILABILITY, *ISOLATION_ANSWERED)
     ),
     "tools": Selection(WITH_TOOLS, INCIDENTAL + SPEED),
     "churn": Selection(without(WITH_TOOLS, *checks_in(follow), *DURING_A_LONG_FAULT), INCIDENTAL + SPEED),

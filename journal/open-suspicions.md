@@ -48,6 +48,16 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. Nor did it in twelve runs at a11d24e7 and later, of which seven kept filling the disk and four kept pausing leaders. Nor did it in twelve more, or under [random errors of the file system's calls](storage-assumptions.md#two-experiments). The script now prints the logs if it does.
 - In [the fleet's trial](fleet-trial.md#the-whole-trial) on an idle machine, 4% of the changes took over a second to reach `liana verify`, and up to 6 s. The delays came during the leaders' upgrade, and their cause is untraced.
 
+## Limits in the manual that have no test
+
+Each falls short of a promise.
+
+- A command that waits in a send buffer of over 4 MiB, in a TCP proxy or in a flood [can be answered after 5 s](../docs/reference/fault-model.md#with-no-fault).
+- In the Rust client, a write that was cut short [can take effect after its session's next](../clients/rust/README.md). The other clients wait for it.
+- A client that has floors [gets its plans refused](../docs/use/hedging.md) if they read a shard that is stuck.
+- A leader with a large store [replays its log for up to 23 s](../docs/operate/runbook.md) after a crash, and a shard that needs it takes no writes meanwhile.
+- The chart's stand-ins [let two leaders be evicted together](../docs/operate/install.md) for about five seconds.
+
 ## On starved hosts in five regions
 
 These come from [one run on 534 cores](large-leaders.md#five-regions-on-534-cores), at 8bc01bd3. None has been reproduced on one machine, so none has a test.

@@ -13,6 +13,6 @@ Links are now deleted before any is added, so a list that is not named is within
 
 **Not chosen.** To leave out the links of such a list. Most lists have no limit, and a purged celebrity's would all stay empty once a single fan had come. For the same reason, most of the named lists need no care.
 
-**Tests.** `each_list_that_may_end_longer_than_it_ever_was_is_named`, which fails with the old program, and `undo_exceeds_limit.py`.
+**Tests.** `each_list_that_may_end_longer_than_it_ever_was_is_named`, which fails with the old program, and `undo_exceeds_limit.py`. `undo_takes_list_beyond_its_limit.py` is an expected failure for what is left.
 
 **Cost.** The plan holds one entry for each list of a link that it may bring back.

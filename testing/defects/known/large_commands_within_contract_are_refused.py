@@ -12,6 +12,9 @@ assert c("LINK.COUNT", 1, "photo")[1] == 1100, "set-up: some links are missing"
 replies = {
     "a range of 69 MiB": c("LINK.RANGE", 1, "photo", 0, 1100),
     "a patch that is 65 deep": c("OBJ.MERGE", 2, '{"a":' * 65 + "1" + "}" * 65),
+    "a replacement of 4.1 MiB": c(
+        "LINK.REPLACE", 3, "photo", 66, *[word for id2 in range(66) for word in (id2, 0, "x" * 65536)]
+    ),
 }
 refused = [name for name, reply in replies.items() if isinstance(reply, Err)]
 verdict(refused, f"refused: {refused}")

@@ -171,7 +171,7 @@ def links_at(h, w, version):
     return h.answer_at(["RANGE", w["id"], w["type"], 0, 10_000], version)[2]
 
 
-@check("L2")
+@check("V2")
 def a_replacement_makes_the_whole_list_at_one_version(h):
     for write in replacements(h):
         w, versions = write.ws[0], {change.version for change in write.changes[0]}
@@ -188,7 +188,7 @@ def ask_for_another_link(h):
     next(write for write in replacements(h) if write.acks).ws[0]["links"].append([999, 0, "a lie:"])
 
 
-@check("L2 T1")
+@check("V2 T1")
 def a_backup_holds_a_replaced_list_of_one_version(h):
     lists = {(write.ws[0]["id"], write.ws[0]["type"]) for write in replacements(h)}
     for backup, items, held in restored(h):
@@ -219,7 +219,7 @@ def states_during(h, side, scan):
     return states
 
 
-@check("L1")
+@check("V1")
 def a_scan_gives_each_lasting_item_once(h):
     for scan in h.of["scan"]:
         type = scan["type"] if scan["kind"] == "LINK" else None
@@ -239,7 +239,7 @@ def skip_a_page(h):
     del next(scan for scan in h.of["scan"] if len(scan["r"]) > 100)["r"][:100]
 
 
-@check("L1 G1 G31")
+@check("V1 G1 G31")
 def a_scans_call_is_answered(h):
     for event in h.of["scan call"]:
         may_fail = ["UNAVAILABLE", "OVERLOADED"] * (not h.is_calm(event["t0"], event["t1"]))

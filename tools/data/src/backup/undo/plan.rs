@@ -67,6 +67,8 @@ pub struct Planned {
     /// The log entry in which one of the window's expiries has deleted a link that a client had written after the window. The
     /// earlier state is then the one that the expiry found, and includes those writes.
     expired_in: Option<u64>,
+    /// When that state was set, if that was after the window's start. No purge until then has taken it.
+    set_at: Option<Time>,
     /// The earlier state is not certain.
     guess: Option<Box<Guess>>,
     present_value: Value,
@@ -175,7 +177,15 @@ impl Plan {
             })?;
             Ok(items)
         };
-        let items: BTreeMap<_, _> = history.for_each_shard(of_shard)?.into_iter().flatten().collect();
+        let mut items: BTreeMap<_, _> = history.for_each_shard(of_shard)?.into_iter().flatten().collect();
+        // An object that the window has made does not come back, so nor do the later links that have expired with it.
+        let is_new = |&(&(key, _), planned): &(&Item, &Planned)| {
+            key.is_object() && planned.earlier.is_none() && window.has_expiry_of(key.id)
+        };
+        let new_objects: HashSet<_> = items.iter().filter(is_new).map(|((key, _), _)| key.id).collect();
+        items.retain(|&item, planned| {
+            planned.expired_in.is_none() || !ids_of(item).any(|id| new_objects.contains(&id))
+        });
         let expiring = items.iter().filter(|(_, planned)| planned.earlier_value.expires.is_some());
         let expiring_links = ExpiringLinks::read(history, &moment, expiring.map(|((key, _), _)| key.id))?;
         let (ages, purged_since, used_since) = (moment.ages, HashMap::new(), HashSet::new());
@@ -328,7 +338,8 @@ impl Plan {
 
     pub fn verdict(&self, item @ (key, _): Item) -> Verdict {
         let planned = &self.items[&item];
-        let purged_at = self.purged_at(item).filter(|_| planned.earlier.is_some());
+        let purged_at =
+            self.purged_at(item).filter(|&at| planned.earlier.is_some() && Some(at) > planned.set_at);
         // Another run has seen a purge from before its watch, so that purge was in its own window. One from after its
         // write has met the link like any other.
         let has_raced = purged_at.zip(planned.watched_at).is_some_and(|(purged, watched)| {
@@ -523,7 +534,9 @@ fn changed_items(
     items.retain(|(key, _), planned| {
         // A key's guard is never deleted, because a tool that has seen it may write to the id at any later time.
         let is_guard = key.id < FIRST_HASHED_ID && catalog.name(key.kind) == Some(KeyRegistry::LINK_TYPE);
-        let concerns_others = !planned.blocks.is_empty() || planned.earlier_value.expires.is_some();
+        let concerns_others = !planned.blocks.is_empty()
+            || planned.earlier_value.expires.is_some()
+            || (key.is_object() && window.has_expiry_of(key.id));
         (!is_guard || planned.earlier.is_some()) && (planned.is_of_type || concerns_others)
     });
     Ok(items)
@@ -541,6 +554,7 @@ struct BeforeExpiry<'p> {
 struct ExpiringLink {
     /// Its last value since the window's start, with its time and data.
     last: Option<(Value, u64, Stashed)>,
+    set_at: Option<Time>,
     is_named_since: bool,
 }
 
@@ -554,10 +568,11 @@ impl BeforeExpiry<'_> {
         let link = self.links.entry(item).or_default();
         if let What::Change { change: change @ FeedChange::Link { time, data, .. }, .. } = &event.what {
             link.last = Some((Value::of(change, None), *time, self.stash.put(data)?));
+            link.set_at = Some(event.made);
         }
         if link.is_named_since && self.window.is_of_expiry(self.shard, event) {
             let planned = items.entry(item).or_default();
-            planned.expired_in = Some(event.index);
+            (planned.expired_in, planned.set_at) = (Some(event.index), link.set_at);
             if let Some((value, time, data)) = link.last {
                 (planned.earlier_value, planned.earlier) =
                     (value, Some((Earlier::Link { time: Some(time) }, data)));

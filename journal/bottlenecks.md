@@ -42,3 +42,11 @@ More renders are late, probably since a render can wait 18 ms for the thread and
 
 At a load of about 90, four floods of 120,000 a second kept 43,000 to 68,000 on time, and two of the old build 45,000. No run had more than one region, or real machines.
 Shedding still suspends the batching of packets, and we did not try it without that.
+
+With caches that held the whole graph, one flood of 240,000 a second kept 73,000 on time, against 77,000 before.
+
+### Without priorities
+
+**Stock clients miss the target by far, and by more than before.** In two pairs of floods of 150,000 a second for 8 s, 4,000 a second were on time, against 11,000 and 7,000. The new build answers far more renders, but late: 15,000 to 75,000 a second after the first, against up to 13,000. Both were on time again within 2 s of the end.
+
+We have not traced it. A leader's wait swung between 0 and 140 ms, and only the threshold of backlogged connections was on. Our guess is that shedding six whole connections is so coarse that the bottleneck often has room, which lowers the integral term.

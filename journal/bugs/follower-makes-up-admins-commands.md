@@ -10,7 +10,7 @@
 A follower that claims an earlier format gets a signature of the old kind, which leaders no longer take.
 
 A leader in another epoch cannot check the signature. If it is ahead it answers `CONFLICT`, as the catalog would, and if it is behind, `OVERLOADED`. Neither counts as a forbidden message.
-The digest leaves out the catalog's position and the fractions of round-trip times, in which honest copies of one config can differ.
+The digest leaves out the catalog's position and the fractions of round-trip times, in which honest copies of one config can differ. It has the addresses, since those are what an intruder would falsify. So a new cluster whose nodes were given differing cluster files now refuses its first change, until the follower has the leaders' file.
 
 **The tests.** `what_a_follower_sees_of_an_admins_commands_gives_no_command_for_a_shard` and `a_follower_cannot_falsify_the_config_that_an_admin_changes`, which were expected failures, and `a_signature_allows_its_own_command_and_no_other`.
 

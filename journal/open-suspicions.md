@@ -42,7 +42,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - By reading, many large blocks of retypes at once, or one on a replica whose disk is far smaller than its primary's, can still [fill a small disk again and again](bugs/large-block-refills-small-disk.md).
 - A flood of large merges or ranges [made up to 0.5% of another client's reads late](../docs/benchmarks.md#overload-and-greedy-neighbours).
 - `no_primary_moves_between_bursts_of_writes_however_slow_all_disks_are` once saw an idle primary move, with reads of up to 20 s on every disk, when further messages had shifted the story's random numbers. It was not traced.
-- On a slow disk, a leader [needs 7 s to open 255 shards](bugs/slow-opening.md), and longer after a rollback or a salvage.
+- On a slow disk, a leader [needs 7 s to open 255 shards](bugs/slow-opening.md), and longer after a rollback or a salvage. A store whose buffers have grown also [replays up to 2 GiB of log](sizing-the-store.md#what-it-costs-and-what-is-left).
 - If a cache below the page cache answers [the disk's probe](bugs/hung-reads-fail-idle-node.md), the first write to a leader whose reads hang still fails.
 - Reads were once [shed for 39 s](bugs/long-shedding-on-slow-disks.md) on a shared, slow disk. Three attempts did not reproduce that.
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.

@@ -95,7 +95,7 @@ Those reads and their `madvise` fell from 5.8% of the leader's samples to 1.5%, 
 
 ## Ten minutes
 
-[The one long run](../docs/benchmarks.md#a-deep-store) failed about 34 seconds' worth of writes on every shard alike, and its logs were not kept. Compilers were using all of its cores, at a niceness of 15, and compactions run at 19.
+The first long run, at ce7d2d5f with 16,000 writes offered a second, had 1,952 stalls and 535,000 failed writes. That is about 34 seconds' worth of writes on every shard alike, and its logs were not kept. Compilers were using all of its cores, at a niceness of 15, and compactions run at 19.
 
 So we ran 40 busy loops of that niceness beside a small model, for 36 s on four cores. RocksDB logged 31 stops for a full level 0 and 106 for flushes. One second had no write at all, the slowest took 9 s, and the errors were the same.
 That shows that starvation is enough, and not that it was the only cause. To raise the compactions' priority as level 0 fills would help, but a process without privileges cannot lower its niceness again. [Compactions now have the normal priority](bugs/starved-compactions-stop-writes.md).

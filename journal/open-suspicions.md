@@ -21,12 +21,11 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - While rebooted voters wait for a paused leader or a dead follower, [cached reads are refused](bugs/cached-reads-refused-while-voters-await-dead-leader.md) for up to 20 s.
 - [The bound on a leader's memory for blocks](bounded-blocks.md) has gaps. A backup holds all of a cut's late writes in memory.
 - In the check's run of an hour, 16 writes failed 5 to 6 s after a cut of 330 s had healed. It was not traced.
-- While 15 nodes were rolled and their regions' copies changed, about 1% of renders and 0.4% of writes failed. It was not traced.
+- While 15 nodes were rolled and their regions' copies changed, about 1% of renders and 0.4% of writes failed. It was not traced. In a repetition with a light load, no read of 15,825 failed, and 2 of 13,554 writes ended in `UNKNOWN` during a leader's restart. `no_write_fails_while_leaders_restart_and_the_copies_change` showed none, with 180 timings.
 - A paused `liana backup` in `tools_under_faults` once died with no output. It did not recur in 16 runs.
 - An import once refused a headerless TSV export whose first row's data had a newline, and asked for `--quoted true`.
 - After a restore, an expired object's links often outlived it by about 10 s. By reading, a `PurgeDelete` names the version of the last inverse write from the link's shard, and after a load there has been none. So it is declined, and sent again after `PURGE_RESEND`. No promise bounds that time.
 - By reading, a bulk load is refused while [a replica that has left](bugs/departed-replica-keeps-leader-unready.md#what-is-left) is kept beside a superseded copy.
-- A running follower whose cell's leaders are all excused may be neither heard nor excusable. A story with 54 nodes does not show it.
 - Seed 1539 once failed with an `OVERLOADED` behind its connection's earlier writes, on a draft of b40dc7a9. It was not traced.
 - Through a proxy, [very many reads behind a slow write](bugs/proxy-reads-behind-write-time-out.md) may time out.
 - A leader that has forked and left a shard [shows its fork again when it restarts](bugs/judged-fork-is-shown-again.md). If the clocks are then earlier than the fork's writes, the shard could refuse.

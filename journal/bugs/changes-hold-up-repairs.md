@@ -17,6 +17,9 @@ We did not let the target fall back to three voters. The config cannot tell whet
 
 **Cost.** Such a shard goes from surviving two further failures to one while the region is still lost, as the change asks. A move that would leave it none still waits, and keeps its turn.
 
+**Not repaired.** In seed 231 a cluster began to survive only a node, and a shard's home region was lost before its voters had gathered there. The shard keeps serving from the other regions, and nothing replaces its voters until the home returns or is changed.
+At its target it would have stopped, so the check leaves such a shard out.
+
 ## A held change of `survive`
 
 **How it showed.** While such a change was held, a dead leader's votes passed to nobody. Its shards got no new copy either, if the change needed every leader of its region.

@@ -221,6 +221,10 @@ fn check_shards(Faults { absent, restarted }: &Faults, scenario: &mut Scenario) 
 /// What the shard could have, and does not.
 fn lack(shard: ShardId, members: &Members, absent: &BTreeSet<NodeId>, config: &Topology) -> Option<String> {
     let runs = |node: &NodeId| !absent.contains(node);
+    // The shard is to survive only a node, and has lost the region that it was moving to. It would stop if it got there.
+    if config.spec().survive == Survive::Node && config.lacks_voters(shard) {
+        return None;
+    }
     if !members.outgoing.is_empty() {
         return Some("is in joint consensus".into());
     }

@@ -1,5 +1,6 @@
 //! After a reboot, voters wait for every node that may show their disks to be old, until an operator excuses it.
 
+use liana_follower::StreamPolicy;
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::format::Format;
 use liana_model::recovery::{CopyState, Declined};
@@ -97,16 +98,29 @@ fn a_follower_that_reaches_no_voter_answers_through_another_leader() -> Checked 
 
 #[test]
 fn a_follower_whose_cell_is_excused_does_not_hold_up_rebooted_voters() -> Checked {
+    reboot_voters_beside_excused_cell(StreamPolicy::AllShards)
+}
+
+/// Such a follower has no stream, and so no need of any leader outside its cell.
+#[test]
+fn an_idle_follower_whose_cell_is_excused_does_not_hold_up_rebooted_voters() -> Checked {
+    reboot_voters_beside_excused_cell(StreamPolicy::OnDemand { linger: 5000 })
+}
+
+fn reboot_voters_beside_excused_cell(stream_policy: StreamPolicy) -> Checked {
     let spec =
         ClusterSpec { shards: 12, cell_size: Some(3), ..ClusterSpec::uniform(1, 9, 45, Survive::Node) };
-    let mut cluster = Cluster::ready(Setup { spec, proofs: Proofs::None, ..single_server() })?;
+    let mut cluster = Cluster::ready(Setup { spec, stream_policy, proofs: Proofs::None, ..single_server() })?;
     cluster.clients.allow_failures();
     cluster.run_for(3 * SECOND)?;
     let topology = cluster.world.topology().clone();
     let voters = topology.group(topology.catalog_shard()).voters.clone();
     let gone = topology.cells(0).iter().find(|cell| !cell.contains(&voters[0])).unwrap();
     gone.iter().for_each(|&leader| cluster.world.cut_power(leader));
-    cluster.run_for(10 * SECOND)?;
+    // Half of the followers then know no other leader that they would watch.
+    let followers = Vec::from_iter(cluster.world.tier(Role::Follower).into_iter().step_by(2));
+    reboot(&mut cluster, &followers)?;
+    cluster.run_for(45 * SECOND)?;
     gone.iter().try_for_each(|&leader| excuse(&mut cluster, leader))?;
 
     let is_apart = |leader| !voters.contains(&leader) && !gone.contains(&leader);

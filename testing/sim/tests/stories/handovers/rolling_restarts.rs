@@ -1,6 +1,6 @@
 //! Leaders stop gracefully in turn, exit, and take their shards back, under pipelines of dependent writes.
 
-use liana_model::cluster::{ClusterSpec, Role, Survive};
+use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::{Id, mix64};
 use liana_sim::clients::{CommandId, LIKED_BY, LIKES};
@@ -22,6 +22,28 @@ fn no_write_fails_while_the_leaders_that_forward_its_parts_restart() -> Checked 
 #[ignore = "a known issue"]
 fn no_dependent_write_fails_while_very_distant_leaders_restart() -> Checked {
     restart_three_leaders(start(1, Survive::Region, 350.0)?, 8)
+}
+
+/// The first leader stops at several steps of the change.
+#[test]
+fn no_write_fails_while_leaders_restart_and_the_copies_change() -> Checked {
+    for (from, to) in [(1, 2), (2, 1)] {
+        for delay in (0..4).map(|step| step * 370 * MS) {
+            let spec =
+                ClusterSpec { shards: 6, copies: from, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
+            let mut setup = Setup { spec, ..three_regions() };
+            setup.leader.runs_controller = true;
+            let mut cluster = Cluster::ready(setup)?;
+            cluster.clients.allow_failures();
+            cluster.run_for(3 * SECOND)?;
+            let next = cluster.world.topology().edited(&[Edit::Copies(to)]).unwrap().unwrap();
+            let follower = cluster.world.tier(Role::Follower)[0];
+            assert_eq!(cluster.admin(follower, &[b"CONFIG.SET", &next.encode()])?.code(), None);
+            cluster.run_for(delay)?;
+            restart_three_leaders(cluster, 1)?;
+        }
+    }
+    Ok(())
 }
 
 /// The predecessor's delivery is slow, so the successor's would come first.

@@ -4,9 +4,12 @@
 //! has caught up is answered from memory. Other requests join a bounded queue, from which only a few pages are read
 //! at a time, and at a limited rate. So consumers with a backlog leave the disk and the connections to the cache misses.
 //! The requests for recent changes have a queue and a rate of their own, so they do not wait behind a backlog either. So do
-//! a backup's. A follower withdraws the requests of a command that has ended, or a queue could fill with pages that nobody awaits.
+//! a backup's, and those for a feed's ends, with which a new consumer starts.
+//!
+//! A follower withdraws the requests of a command that has ended, or a queue could fill with pages that nobody awaits. But a command
+//! may be shorter than the queue. So the next request for the same position takes the place of the one that was withdrawn.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use liana_model::feed::{EarlierEnd, FeedEntry, FeedId, FeedPage, FeedQuery, PageStamps};
 use liana_model::feed_row::RowPage;
@@ -16,10 +19,12 @@ use liana_store::engine::Result;
 use liana_store::{FeedView, Reader, Store};
 
 use crate::damage::unless_damaged;
-use crate::timeouts::FEED_REQUEST_EXPIRY;
+use crate::timeouts::{FEED_PLACE_EXPIRY, FEED_REQUEST_EXPIRY};
 
 /// Further requests are dropped, and their followers ask again. A follower would take a refusal for an outage.
 const MAX_QUEUED: usize = 4096;
+/// With this many places kept in a queue, further requests that leave it lose theirs.
+const MAX_KEPT_PLACES: usize = 65_536;
 /// No read is started once the pages of this tick have this size. That is 20 MiB a second for each queue.
 const BYTES_PER_TICK: usize = 2 << 20;
 /// Nor is one started while a queue has this many running, or while those have asked for this many bytes.
@@ -44,7 +49,7 @@ pub struct PageRequest {
 #[derive(Default)]
 pub struct FeedReads {
     /// Indexed by [`Class`].
-    queues: [Queue; 3],
+    queues: [Queue; 4],
 }
 
 #[derive(Clone, Copy)]
@@ -52,16 +57,30 @@ enum Class {
     Recent,
     Backlog,
     Backup,
+    Ends,
 }
 
 #[derive(Default)]
 struct Queue {
-    /// Each request, and when its follower last sent it.
-    queued: VecDeque<(PageRequest, Millis)>,
+    /// In the order of their places.
+    queued: VecDeque<Queued>,
+    /// How many have been given out.
+    places: Place,
+    /// The places of the requests that have left without their pages, by the position that each asked for, and when it left.
+    kept_places: BTreeMap<(ShardId, FeedId, Place), Millis>,
     running_pages: usize,
     running_bytes: u32,
     /// The size of the pages that have been sent, less the allowance of the ticks since then.
     sent_bytes: usize,
+}
+
+type Place = u64;
+
+struct Queued {
+    request: PageRequest,
+    place: Place,
+    /// When its follower last sent it.
+    asked_at: Millis,
 }
 
 /// A page to be read from a snapshot of the engine, on any thread.
@@ -90,9 +109,7 @@ impl FeedReads {
     /// Answers the request at once if that needs no disk, and otherwise queues it.
     pub fn request(&mut self, request: PageRequest, store: &Store, connections: &mut Connections, now: Now) {
         if request.query == FeedQuery::NOTHING {
-            self.queues
-                .iter_mut()
-                .for_each(|queue| queue.queued.retain(|(queued, _)| queued.id() != request.id()));
+            self.queues.iter_mut().for_each(|queue| queue.withdraw(&request, now));
         }
         let feed = readable_feed(store, request.shard, now);
         let page = feed.and_then(|feed| feed.answer_from_memory(request.query));
@@ -108,9 +125,10 @@ impl FeedReads {
         }
     }
 
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, now: Now) {
         for queue in &mut self.queues {
             queue.sent_bytes = queue.sent_bytes.saturating_sub(BYTES_PER_TICK);
+            queue.kept_places.retain(|_, left_at| now.since(*left_at) <= FEED_PLACE_EXPIRY);
         }
     }
 
@@ -118,7 +136,7 @@ impl FeedReads {
     pub fn start_reads(&mut self, store: &Store, connections: &mut Connections, now: Now) -> Vec<FeedRead> {
         let mut reads = Vec::new();
         let mut reader = None;
-        for class in [Class::Recent, Class::Backup, Class::Backlog] {
+        for class in [Class::Recent, Class::Ends, Class::Backup, Class::Backlog] {
             while let Some((request, feed)) = self.queue(class).start_next(store, connections, now) {
                 let reader = reader.get_or_insert_with(|| store.reader()).clone();
                 reads.push(FeedRead { class, reader, request, feed });
@@ -155,11 +173,39 @@ impl FeedReads {
 impl Queue {
     /// A repeated request keeps its place, and is read once.
     fn push(&mut self, request: PageRequest, now: Now) {
-        let has_room = self.queued.len() < MAX_QUEUED;
-        match self.queued.iter_mut().find(|(queued, _)| queued.id() == request.id()) {
-            Some(earlier) => *earlier = (request, now.steady),
-            None if has_room => self.queued.push_back((request, now.steady)),
-            None => {}
+        if let Some(earlier) = self.queued.iter_mut().find(|it| it.request.id() == request.id()) {
+            (earlier.request, earlier.asked_at) = (request, now.steady);
+            return;
+        }
+        let (shard, after) = request.position();
+        let mut kept =
+            self.kept_places.extract_if((shard, after, 0)..=(shard, after, Place::MAX), |_, _| true);
+        let place = kept.next().map(|((_, _, place), _)| place);
+        drop(kept);
+        let place = place.unwrap_or_else(|| self.new_place());
+        let index = self.queued.partition_point(|it| it.place < place);
+        self.queued.insert(index, Queued { request, place, asked_at: now.steady });
+        if self.queued.len() > MAX_QUEUED {
+            self.take_out(MAX_QUEUED, now);
+        }
+    }
+
+    fn new_place(&mut self) -> Place {
+        self.places += 1;
+        self.places
+    }
+
+    fn withdraw(&mut self, request: &PageRequest, now: Now) {
+        if let Some(index) = self.queued.iter().position(|it| it.request.id() == request.id()) {
+            self.take_out(index, now);
+        }
+    }
+
+    fn take_out(&mut self, index: usize, now: Now) {
+        let Queued { request, place, .. } = self.queued.remove(index).expect("the request is queued");
+        if self.kept_places.len() < MAX_KEPT_PLACES {
+            let (shard, after) = request.position();
+            self.kept_places.insert((shard, after, place), now.steady);
         }
     }
 
@@ -176,7 +222,7 @@ impl Queue {
             return None;
         }
         for _ in 0..self.queued.len() {
-            let (request, asked_at) = self.queued.pop_front()?;
+            let Queued { request, asked_at, .. } = self.queued.pop_front()?;
             // A slow disk would otherwise spend all its time on pages that nobody awaits.
             if now.since(asked_at) > FEED_REQUEST_EXPIRY {
                 continue;
@@ -188,7 +234,10 @@ impl Queue {
                     return Some((request, feed));
                 }
                 // A follower would take a refusal for an outage. Its requests wait, but leave room for those of others.
-                Some(_) if self.queued.len() < MAX_QUEUED / 2 => self.queued.push_back((request, asked_at)),
+                Some(_) if self.queued.len() < MAX_QUEUED / 2 => {
+                    let place = self.new_place();
+                    self.queued.push_back(Queued { request, place, asked_at })
+                }
                 Some(_) => {}
                 None => request.answer(None, connections),
             }
@@ -202,6 +251,14 @@ impl PageRequest {
         (self.request, self.follower)
     }
 
+    /// Where its page starts.
+    fn position(&self) -> (ShardId, FeedId) {
+        match self.query {
+            FeedQuery::Range { after, .. } | FeedQuery::Rows { after } => (self.shard, after),
+            FeedQuery::Ends => (self.shard, FeedId::START),
+        }
+    }
+
     fn class(&self, store: &Store, now: Now) -> Class {
         let recent_from = || store.replica(self.shard).map(|replica| replica.feed_end_before(RECENT, now));
         match self.query {
@@ -209,7 +266,8 @@ impl PageRequest {
             FeedQuery::Range { after, .. } if recent_from().is_some_and(|from| after >= from) => {
                 Class::Recent
             }
-            FeedQuery::Range { .. } | FeedQuery::Ends => Class::Backlog,
+            FeedQuery::Range { .. } => Class::Backlog,
+            FeedQuery::Ends => Class::Ends,
         }
     }
 

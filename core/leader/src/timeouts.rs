@@ -127,6 +127,9 @@ pub const SHUTDOWN_CLOSE: Millis = 2200;
 /// A follower that still wants a page of the change feed asks again every two seconds, so an older request is dropped.
 pub const FEED_REQUEST_EXPIRY: Millis = 2300;
 
+/// A withdrawn request's place in its queue is kept for this long. It must outlast a client's pause after `OVERLOADED`.
+pub const FEED_PLACE_EXPIRY: Millis = 10_000;
+
 // Cells.
 
 /// A leader repeats its list of followers to the other cells once in this many ticks, which keeps those connections in use.

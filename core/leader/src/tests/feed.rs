@@ -50,6 +50,43 @@ fn a_backup_does_not_wait_behind_backlogs() {
 }
 
 #[test]
+fn a_new_consumer_learns_the_ends_without_waiting_behind_backlogs() {
+    let mut cluster = Cluster::one_region();
+    cluster.write(put(cluster.an_id(), &"x".repeat(800_000)));
+    cluster.wait(3000);
+    (0..20).for_each(|request| cluster.send(FOLLOWER, LEADER, read_after(request, FeedId::START)));
+    cluster.take_messages(FOLLOWER);
+
+    cluster.send(FOLLOWER, LEADER, Message::ReadFeed { request: 20, shard: 0, query: FeedQuery::Ends });
+    let last = cluster.take_messages(FOLLOWER).pop();
+    assert!(matches!(last, Some(Message::FeedPage { request: 20, page: Some(_) })), "{last:?}");
+}
+
+/// The others keep the queue two seconds long.
+#[test]
+fn a_consumer_whose_commands_are_shorter_than_the_queue_gets_its_turn() {
+    let mut cluster = Cluster::one_region();
+    let post = cluster.an_id();
+    let position = FeedId::end_of(cluster.write(put(post, &"x".repeat(800_000))).version);
+    cluster.write(put(post, "missed"));
+    cluster.wait(3000);
+
+    let (mut others, mut to_send) = (100.., 50);
+    let is_served = (0..8).any(|request| {
+        for other in others.by_ref().take(to_send) {
+            cluster.send(FOLLOWER, LEADER, read_after(other, FeedId::START));
+        }
+        cluster.send(FOLLOWER, LEADER, read_after(request, position));
+        cluster.wait(500);
+        let pages = take_pages(&mut cluster);
+        cluster.send(FOLLOWER, LEADER, Message::ReadFeed { request, shard: 0, query: FeedQuery::NOTHING });
+        to_send = pages.len();
+        pages.contains(&request)
+    });
+    assert!(is_served);
+}
+
+#[test]
 fn each_page_is_a_read_of_its_own_in_a_lane_that_backups_do_not_use() {
     let mut cluster = Cluster::one_region();
     cluster.write(put(cluster.an_id(), "news"));

@@ -136,6 +136,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [The latency of a single write, compared with PostgreSQL](single-write-latency.md): fewer wake-ups, a padded log, and why PostgreSQL is still ahead.
 - [Isolated blocks and atomic reads](transactions.md): the design, and what its model found.
 - [Atomic reads](atomic-reads.md): a ledger of recent blocks in place of numbers in each item, and what it costs.
+- [Atomic reads that converge](atomic-reads-that-converge.md): keeping the answers that do not lag, old states on demand, and two lists that are never whole.
 - [Scans of a type](scans.md): a cursor that keeps nothing open.
 - [Replacing a list](replaced-lists.md): one version, and a file in any order.
 - [Building isolated blocks](isolated-blocks.md): replies, parked writes, expiry, and what the tests found.

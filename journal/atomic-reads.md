@@ -54,9 +54,8 @@ A leader that kept its own ledger could send it whole.
 
 ## What it does not do
 
-- **It has no old versions**, so a read that meets a block half applied waits for the rest. That is up to one commit, which may cross regions.
-- If blocks that each write the same two items on two shards overlap without a pause, no moment has them all whole, and a read of both is `UNAVAILABLE`. That takes two lists, since blocks that write one object take turns. An object and its own lists are on one shard.
-- A block with `OBJ.ADD`, or with over 128 items, is forgotten at once. Reads of two of its shards then wait for it, whatever their items.
+- A read that meets a block half applied waits for the rest. That is up to one commit, which may cross regions.
+- As first built it had no old versions, and so starved beside steady blocks. [A later entry](atomic-reads-that-converge.md) has the cure, and what is left.
 - An atomic read goes whole to one follower, which then caches items that it does not own.
 - A follower that serves atomic reads of a shard is sent all of that shard's isolated blocks, whether or not it caches their items.
 - After a recovery whose new history has lower versions than the lost one, which takes a wrong clock, reads of that shard with another are refused until its versions have caught up.

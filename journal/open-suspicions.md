@@ -4,6 +4,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Losses and wrong answers
 
+- On the branch `isolation-seed-8132`, `liana-sim --isolation --seeds 8132` finds no serial order. The `CONFLICT` that has no place agrees with the reads: a block with `KEEP 2` had dropped the checked link together with its own. We did not find out whether the checker or that block's feed is wrong.
 
 ## Refusals and delays
 
@@ -15,7 +16,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - By reading, one slow leader still [narrows the window of writes](bugs/slow-leader-sheds-for-all.md) for every shard, which could shed a bulk load to the others.
 - A leader still has [one network thread](leader-rounds.md#the-network-thread), which by our estimate fills when about 14 cores are busy.
 - By reading, a step of a follower's clock can still [refuse a held write that is rerouted](bugs/clock-step-expires-held-write.md).
-- `liana-sim --isolation --seeds 8134` has an atomic read refused with no fault, at bda735c4. It was not traced. In a like failure of seed 234, the read had been sent during the faults, and the check counted it by when it ended.
+- `liana-sim --isolation --seeds 8134` had an atomic read refused with no fault, at bda735c4. The seed passes now, and was not traced. In a like failure of seed 234, the read had been sent during the faults, and the check counted it by when it ended.
 - A bootstrap that came 0.1 s after a follower's start once overlooked the history in its saved cache.
 - Leaders that a recovery gave up can [stop the recovered side](bugs/leftovers-stop-recovered-cluster.md) if the catalog was not recovered, and once made its shards lost.
 - While rebooted voters wait for a paused leader or a dead follower, [cached reads are refused](bugs/cached-reads-refused-while-voters-await-dead-leader.md) for up to 20 s.

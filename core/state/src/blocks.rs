@@ -106,7 +106,12 @@ impl Applier<'_> {
                 self.note_block_of_one_step(items, checked.len(), other_end);
             }
             for (index, write) in checked {
-                pending.writes.push((index, self.apply_block_write(write, digest_of(once, index), &avoid)?));
+                let is_noted = is_isolated && write.as_ref().is_some_and(BlockWrite::makes_object);
+                let result = self.apply_block_write(write, digest_of(once, index), &avoid)?;
+                if is_noted && let CommandResult::Final(Outcome::Done(receipt)) = &result {
+                    self.note_new_object(receipt.result);
+                }
+                pending.writes.push((index, result));
             }
             self.save_once_key(key, 0, 0);
         }

@@ -56,6 +56,9 @@ impl Applier<'_> {
                 Edit::Ordered(write) => {
                     inverse_shards.extend(write.shards(self.topology).1);
                     let reply = self.make_ordered(write.clone())?;
+                    if write.makes_object() {
+                        self.note_new_object(reply.0);
+                    }
                     let made = is_late.then(|| self.as_made(write, reply.0)).flatten();
                     late.extend(
                         made.into_iter().flat_map(|write| [LateWrite::Isolated, LateWrite::OfBlock(write)]),

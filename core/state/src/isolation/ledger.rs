@@ -1,14 +1,32 @@
 //! What a shard tells the [ledgers](liana_model::ledger) of its followers, and what it stores for those that start later.
 
 use liana_model::command::OutboxPayload;
+use liana_model::format::Format;
 use liana_model::isolation::Step;
-use liana_model::ledger::{AppliedBlock, BlockId, Holds, Items, Note, OLD_LOCK, Opening, Peer};
-use liana_model::{ShardId, Version};
+use liana_model::ledger::{
+    AppliedBlock, BlockId, Holds, Items, Note, OLD_LOCK, Opening, Peer, has_new_objects,
+};
+use liana_model::{Id, Key, ShardId, Version};
 
 use crate::StateMachine;
 use crate::applier::Applier;
 
 impl Applier<'_> {
+    /// Before format 14, a block with a new object counts as writing every item.
+    pub(super) fn listed(&self, items: Items) -> Items {
+        if self.applied.format < Format::BOUNDED && has_new_objects(&items) { None } else { items }
+    }
+
+    /// Adds an object that the block has made to its note.
+    pub fn note_new_object(&mut self, id: Id) {
+        if let Some(Note::Applied(AppliedBlock { items: Some(items), .. })) =
+            self.isolation.sequels.notes.last_mut()
+            && let Err(place) = items.binary_search(&Key::object(id))
+        {
+            items.insert(place, Key::object(id));
+        }
+    }
+
     /// Must come before the block's writes.
     pub(super) fn note_block(&mut self, block: AppliedBlock) {
         for &(other, needs) in block.needs.iter().filter(|it| it.0 != self.prefix.shard) {
@@ -22,7 +40,7 @@ impl Applier<'_> {
 
     /// Begins an isolated block that takes one step. If it has another end, each of its writes will make one row for that.
     pub fn note_block_of_one_step(&mut self, items: Items, writes: usize, other_end: Option<ShardId>) {
-        let (here, version) = (self.prefix.shard, self.next_version());
+        let (here, version, items) = (self.prefix.shard, self.next_version(), self.listed(items));
         let unconfirmed = other_end.map(|to| {
             let step = Step::Pair { rows: writes, version, items: items.clone() };
             (to, self.push_to_outbox(to, OutboxPayload::Step(Box::new(step))))
@@ -70,7 +88,10 @@ impl StateMachine {
         for piece in self.isolation.pieces.values() {
             let Some(hold) = piece.hold.as_ref().filter(|hold| hold.is_accepted) else { continue };
             match &piece.roles.items {
-                Some(items) if now.saturating_sub(piece.since) >= OLD_LOCK => {
+                Some(items)
+                    if now.saturating_sub(piece.since) >= OLD_LOCK
+                        && !has_new_objects(&piece.roles.items) =>
+                {
                     holds.old.extend(items.iter().map(|&item| (item, hold.granted_at)))
                 }
                 _ => holds.earliest = Some(hold.granted_at.min(holds.earliest.unwrap_or(Version::MAX))),

@@ -109,6 +109,7 @@ impl Applier<'_> {
         let locks = self.no_locks().and_share(&share);
         let (id, way) = (PieceId { attempt: opened.attempt, ordered_by: here }, opened.way);
         let mut roles = block.roles(here, self.topology);
+        roles.items = self.listed(roles.items);
         if way == Way::Eager {
             roles.decider = here;
         }

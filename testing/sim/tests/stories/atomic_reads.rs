@@ -1,6 +1,7 @@
-//! Promise 11. In each story one shard has applied a block, and a paused leader keeps another from doing so.
+//! Promise 11. In most stories one shard has applied a block, and a paused leader keeps another from doing so.
 
-use liana_model::Id;
+use liana_model::ledger::MAX_ITEMS;
+use liana_model::{Id, ShardId};
 use liana_sim::clients::{CommandId, Reply};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
@@ -28,6 +29,12 @@ fn objects(reply: Reply) -> Vec<String> {
     reply.parts().iter().cloned().map(data_or_error).collect()
 }
 
+/// It writes objects of the shard whose ids are above that.
+fn unlisted_block(cluster: &Cluster, shard: ShardId, above: Id) -> String {
+    let ids = (above + 1..).filter(|&id| cluster.world.topology().shard_of(id) == shard);
+    ids.take(MAX_ITEMS + 1).map(|id| format!("OBJ.PUT {id} note x ISOLATED;")).collect()
+}
+
 fn is_refused(cluster: &mut Cluster, items: &str) -> Checked<bool> {
     // After some seconds, the follower holds every read of a shard whose only voter is paused.
     Ok(matches!(call(cluster, &format!("{items} ATOMIC"))?.code(), Some("UNAVAILABLE" | "OVERLOADED")))
@@ -50,13 +57,14 @@ fn a_block_that_stays_torn_holds_up_only_the_readers_of_its_own_items() -> Check
     let (mut cluster, ids @ [a, b, c]) = start(sole_voters())?;
     let other = next_id(&cluster, 2, c);
     tear(&mut cluster, ids, "")?;
-    // A block with a new object makes the first shard's ledger forget all.
+    // A block that is too large to list its items makes the first shard's ledger forget all.
     for _ in 0..2 {
         assert_eq!(
             objects(call(&mut cluster, &format!("READ OBJ {a} OBJ {b} OBJ {other} ATOMIC"))?),
             ["new", "new", "nil"]
         );
-        call(&mut cluster, &format!("OBJ.ADD note x NEAR {a} ISOLATED;"))?;
+        let block = unlisted_block(&cluster, 0, 1000);
+        call(&mut cluster, &block)?;
     }
     assert!(is_refused(&mut cluster, &format!("READ OBJ {a} OBJ {c}"))?);
     Ok(())
@@ -76,12 +84,30 @@ fn a_follower_that_starts_after_a_block_and_its_overwrite_does_not_tear_it() -> 
 }
 
 #[test]
-fn a_block_with_a_new_object_counts_as_writing_every_item() -> Checked {
+fn a_block_that_lists_no_items_counts_as_writing_every_item() -> Checked {
     let (mut cluster, ids @ [a, _, c]) = start(sole_voters())?;
-    tear(&mut cluster, ids, &format!("OBJ.ADD note x NEAR {a}"))?;
+    let more = unlisted_block(&cluster, 0, 1000);
+    tear(&mut cluster, ids, &more)?;
     assert!(is_refused(&mut cluster, &format!("READ OBJ {a} OBJ {c}"))?);
     cluster.world.resume(FAR.leader);
     assert!(!is_refused(&mut cluster, &format!("READ OBJ {a} OBJ {c}"))?);
+    Ok(())
+}
+
+#[test]
+fn a_new_object_is_not_absent_beside_the_rest_of_its_block() -> Checked {
+    let (mut cluster, ids @ [a, _, c]) = start(sole_voters())?;
+    let before = number(&call(&mut cluster, &format!("OBJ.NEWID NEAR {c}"))?.parts()[0]);
+    let new =
+        (before + 1..).find(|&id| cluster.world.topology().shard_of(id) == 2).expect("ids do not run out");
+    let read = format!("READ OBJ {a} OBJ {new} ATOMIC");
+    call(&mut cluster, &read)?;
+    tear(&mut cluster, ids, &format!("OBJ.ADD note made NEAR {c}"))?;
+    let read = send(&mut cluster, &read)?;
+    cluster.run_for(100 * MS)?;
+    assert!(!is_answered(&cluster, read));
+    cluster.world.resume(FAR.leader);
+    assert_eq!(objects(cluster.reply(read)?), ["new", "made"]);
     Ok(())
 }
 
@@ -114,5 +140,123 @@ fn an_inverse_is_not_shown_before_its_link() -> Checked {
     let atomic = send(&mut cluster, &format!("{read} ATOMIC"))?;
     cluster.world.reconnect_all();
     assert_eq!(counts(cluster.reply(atomic)?), [1, 1]);
+    Ok(())
+}
+
+/// For twelve seconds, sends each region a block at every beat, and now and then the read. Demands that all reads are answered, and returns their replies.
+fn read_beside_blocks(
+    cluster: &mut Cluster,
+    beat: u64,
+    read: &str,
+    mut block: impl FnMut() -> String,
+) -> Checked<Vec<Reply>> {
+    let mut reads = Vec::new();
+    let mut next_read = cluster.world.now() + 2 * SECOND;
+    let end = next_read + 10 * SECOND;
+    while cluster.world.now() < end {
+        for region in [HOME, NEAR, FAR] {
+            let client = cluster.connect(region.follower);
+            send_on(cluster, client, &block());
+            cluster.run_for(beat / 3)?;
+        }
+        if cluster.world.now() > next_read && next_read + 5 * SECOND < end {
+            next_read += 300 * MS;
+            for region in [HOME, NEAR, FAR] {
+                let client = cluster.connect(region.follower);
+                reads.push(send_on(cluster, client, read));
+            }
+        }
+    }
+    let replies = reads.into_iter().map(|read| cluster.reply(read)).collect::<Checked<Vec<_>>>()?;
+    let refused = replies.iter().filter(|reply| reply.code().is_some()).count();
+    assert_eq!(refused, 0, "the defect: of {} reads, some were refused", replies.len());
+    Ok(replies)
+}
+
+/// Each block writes two of the objects, and makes `more` writes.
+fn read_many_objects_beside_blocks(more: &str) -> Checked {
+    let (mut cluster, _) = start(sole_voters())?;
+    let read = format!("READ{} ATOMIC", String::from_iter((1..=300).map(|id| format!(" OBJ {id}"))));
+    // No new object then gets one of these ids.
+    call(&mut cluster, &String::from_iter((1..=300).map(|id| format!("OBJ.PUT {id} note 0;"))))?;
+    let mut number = 0;
+    let replies = read_beside_blocks(&mut cluster, 30 * MS, &read, || {
+        number += 1;
+        let id = number * 7 % 150 + 1;
+        format!("OBJ.PUT {id} note {number} ISOLATED; OBJ.PUT {} note {number}; {more}", id + 150)
+    })?;
+    for objects in replies.into_iter().map(objects) {
+        assert_eq!(objects[..150], objects[150..]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_wide_read_is_answered_while_blocks_keep_writing_its_objects() -> Checked {
+    read_many_objects_beside_blocks("")
+}
+
+#[test]
+fn a_wide_read_is_answered_although_those_blocks_make_new_objects() -> Checked {
+    read_many_objects_beside_blocks("OBJ.ADD receipt x")
+}
+
+#[test]
+fn two_lists_are_read_while_blocks_write_both_without_a_pause() -> Checked {
+    let (mut cluster, [a, _, c]) = start(sole_voters())?;
+    let (read, mut number) = (format!("READ COUNT {a} tally COUNT {c} tally ATOMIC"), 0);
+    let replies = read_beside_blocks(&mut cluster, 15 * MS, &read, || {
+        number += 1;
+        format!("LINK.ADD {a} tally {number} ISOLATED; LINK.ADD {c} tally {number}")
+    })?;
+    replies.iter().for_each(assert_counts_are_equal);
+    Ok(())
+}
+
+fn assert_counts_are_equal(reply: &Reply) {
+    let [first, second] = [0, 1].map(|place| number(&reply.parts()[place].parts()[1]));
+    assert!(first > 0 && first == second, "{reply:?}");
+}
+
+fn read_beside_unlisted_blocks(cluster: &mut Cluster, [a, c]: [Id; 2]) -> Checked<Vec<Reply>> {
+    let mut above = 0;
+    read_beside_blocks(cluster, 90 * MS, &format!("READ OBJ {a} OBJ {c} ATOMIC"), || {
+        above += 1000;
+        (above..=above + MAX_ITEMS).map(|id| format!("OBJ.PUT {id} note x ISOLATED;")).collect()
+    })
+}
+
+#[test]
+fn quiet_objects_are_read_while_ledgers_forget_every_block_at_once() -> Checked {
+    let (mut cluster, [a, _, c]) = start(sole_voters())?;
+    call(&mut cluster, &format!("OBJ.PUT {a} note quiet; OBJ.PUT {c} note quiet"))?;
+    let replies = read_beside_unlisted_blocks(&mut cluster, [a, c])?;
+    replies.into_iter().for_each(|reply| assert_eq!(objects(reply), ["quiet", "quiet"]));
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn absent_objects_are_read_while_ledgers_forget_every_block_at_once() -> Checked {
+    let (mut cluster, [a, _, c]) = start(sole_voters())?;
+    read_beside_unlisted_blocks(&mut cluster, [a, c]).map(drop)
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn two_lists_are_read_while_their_shards_apply_blocks_in_different_orders() -> Checked {
+    let (mut cluster, [a, _, c]) = start(sole_voters())?;
+    // The lowest id's shard opens a block, and the other decides it.
+    let high = cluster.ids_on(0).find(|&id| id > 1000).expect("ids do not run out");
+    let higher = next_id(&cluster, 2, high);
+    let (read, mut number) = (format!("READ COUNT {high} tally COUNT {higher} tally ATOMIC"), 0);
+    let replies = read_beside_blocks(&mut cluster, 15 * MS, &read, || {
+        number += 1;
+        let low = if number % 2 == 0 { a } else { c };
+        format!(
+            "LINK.ADD {low} tally {number} ISOLATED; LINK.ADD {high} tally {number}; LINK.ADD {higher} tally {number}"
+        )
+    })?;
+    replies.iter().for_each(assert_counts_are_equal);
     Ok(())
 }

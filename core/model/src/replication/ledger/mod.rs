@@ -10,13 +10,18 @@
 //! block needs, or else if its own ledger says so.
 //!
 //! A ledger forgets a block after some seconds, and keeps only the highest needs of all that it has forgotten, one for each other
-//! shard. Every answer must be safe for those, which it is unless its cache is very stale or its item has long been locked. A shard
+//! shard. Every answer must be safe for those, which it is unless its cache is very stale or its item has long been locked. A block
+//! that is forgotten early, for lack of room, counts for those seconds only against the states that are late enough to show it. A shard
 //! stores the same numbers, so a new ledger starts as one that has forgotten everything. A version is only ever compared with
 //! one of the same shard, so no clock matters, and an idle shard is asked nothing.
+//!
+//! A new object has no id until its shard applies the block, so only that shard lists it. The others list [`NEW_OBJECTS`], and so know that
+//! they must ask that shard's ledger about every object.
 //!
 //! A block of one pair of ids takes no locks. Its inverses arrive later, so its shard learns what it needs of the other only when
 //! those are confirmed.
 
+mod forgotten;
 mod judge;
 mod recent;
 
@@ -25,11 +30,13 @@ use serde::{Deserialize, Serialize};
 pub use self::judge::{Lag, Sighting, judge};
 pub use self::recent::Ledger;
 use super::access::{Action, Target};
-use super::operation::Block;
-use crate::{Key, Millis, ShardId, Version};
+use super::operation::{Block, BlockWrite};
+use crate::{Id, Key, Millis, ShardId, TypeId, Version};
 
 /// A block that writes more items does not list them, and is forgotten at once.
 pub const MAX_ITEMS: usize = 128;
+/// Is among the items of a block that makes new objects, from format 14 on. It names no list, and comes after every other key.
+pub const NEW_OBJECTS: Key = Key::list(Id::MAX, TypeId::MAX);
 /// A ledger forgets a block after this long.
 pub const REMEMBERED_FOR: Millis = 3000;
 /// A lock that is older is [listed](Holds::old), so that it holds up only the readers of its own items. That must be so before
@@ -119,20 +126,31 @@ impl Note {
     }
 }
 
+impl BlockWrite {
+    /// Whether it makes an object under a new id.
+    pub fn makes_object(&self) -> bool {
+        matches!(self.access().target, Target::NewObject(_))
+    }
+}
+
 impl Block {
-    /// A new object could be any item, since it has no id until the block is applied.
+    /// What the block lists, as far as that is known before it is applied.
     pub fn written_items(&self) -> Items {
         let mut items = Vec::new();
-        for access in self.0.iter().map(|write| write.access()) {
-            if matches!(access.target, Target::NewObject(_)) {
-                return None;
-            }
+        for write in &self.0 {
+            let access = write.access();
+            items.extend(write.makes_object().then_some(NEW_OBJECTS));
             items.extend(access.target.items().into_iter().filter(|_| access.action != Action::Nothing));
         }
         items.sort_unstable();
         items.dedup();
         (items.len() <= MAX_ITEMS).then_some(items)
     }
+}
+
+/// Whether the list lacks some new objects, or did so on the block's other shards.
+pub fn has_new_objects(items: &Items) -> bool {
+    items.as_ref().is_some_and(|items| items.last() == Some(&NEW_OBJECTS))
 }
 
 /// Raises the version that is needed of a shard.

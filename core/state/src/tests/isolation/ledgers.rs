@@ -4,8 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use liana_model::Version;
-use liana_model::ledger::{Ledger, Note, Notes, Opening, Sighting, judge};
+use liana_model::ledger::{Ledger, MAX_ITEMS, Note, Notes, Opening, Sighting, judge};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -13,6 +12,8 @@ use rand::{Rng, SeedableRng};
 use super::*;
 
 const IDS_PER_SHARD: usize = 2;
+/// No answer is of these ids.
+const UNREAD_IDS: Id = 1 << 10;
 /// What the writes of no isolated block write.
 const PLAIN: u64 = 64;
 
@@ -43,6 +44,9 @@ impl View {
                 writes.extend(net.links(id, kind).into_iter().map(|(_, time)| (Key::list(id, kind), time)));
             }
         }
+        let newest = net.shards[usize::from(shard)].state.applied.last_id;
+        let data = (newest > 0).then(|| net.data(newest)).flatten();
+        writes.extend(data.map(|data| (Key::object(newest), data.parse::<u64>().unwrap())));
         let notes = Notes { through: opening.version, wall_us: 0, notes, holds: opening.holds.clone() };
         View { opening, notes, writes }
     }
@@ -62,9 +66,11 @@ fn race(rng: &mut StdRng) -> Network {
         match rng.random_range(0..16) {
             0..=2 => {
                 let mut writes = Vec::from_iter((0..rng.random_range(1..4)).map(|_| write(rng, blocks)));
+                let new = Operation::Add { kind: "note".into(), data: blocks.to_string().into() };
+                writes.extend(rng.random_ratio(1, 4).then_some(new));
+                let others = (0..=MAX_ITEMS as Id).map(|n| put(UNREAD_IDS + n, &PLAIN.to_string()));
+                writes.extend(rng.random_ratio(1, 16).then_some(others).into_iter().flatten());
                 blocks += 1;
-                let unlisted = Operation::Add { kind: "note".into(), data: PLAIN.to_string().into() };
-                writes.extend(rng.random_ratio(1, 8).then_some(unlisted));
                 net.send(isolated(writes));
             }
             3 => _ = net.send(write(rng, PLAIN)),
@@ -83,10 +89,12 @@ fn race(rng: &mut StdRng) -> Network {
 }
 
 /// A ledger that began at one view, has come to another, and has forgotten what is older than some third.
-fn ledger(shard: ShardId, views: &[View], forgets_at: usize) -> Ledger {
+/// It renews the sightings on its way.
+fn ledger(shard: ShardId, views: &[View], forgets_at: usize, renewed: &mut [Sighting]) -> Ledger {
     let mut ledger = Ledger::open(shard, views[0].opening.clone());
     for (at, view) in views.iter().enumerate().skip(1) {
         ledger.add(Notes { wall_us: if at < forgets_at { 0 } else { u64::MAX }, ..view.notes.clone() });
+        renewed.iter_mut().filter(|it| it.has <= view.opening.version).for_each(|it| ledger.renew(it));
     }
     ledger
 }
@@ -95,16 +103,6 @@ fn ledger(shard: ShardId, views: &[View], forgets_at: usize) -> Ledger {
 fn check(seed: u64) -> usize {
     let rng = &mut StdRng::seed_from_u64(seed);
     let net = race(rng);
-    let mut ledgers = Vec::new();
-    for (shard, views) in SHARDS.into_iter().zip(&net.views) {
-        for at in 0..views.len() {
-            let (first, last) =
-                (rng.random_range(0..=at), (at + rng.random_range(0..3) * 2).min(views.len() - 1));
-            let first = if rng.random() { 0 } else { first };
-            let forgets_at = if rng.random() { 0 } else { rng.random_range(0..=last - first) };
-            ledgers.push((shard, at, ledger(shard, &views[first..=last], forgets_at)));
-        }
-    }
     let bits_by_item = |views: &[View]| {
         let mut bits = BTreeMap::<Key, u64>::new();
         for &(key, block) in views.iter().flat_map(|view| &view.writes).filter(|it| it.1 < PLAIN) {
@@ -112,13 +110,28 @@ fn check(seed: u64) -> usize {
         }
         bits
     };
+    let mut ledgers = Vec::new();
+    for (shard, views) in SHARDS.into_iter().zip(&net.views) {
+        let keys = Vec::from_iter(bits_by_item(views).into_keys());
+        for at in 0..views.len() {
+            let (first, last) =
+                (rng.random_range(0..=at), (at + rng.random_range(0..3) * 2).min(views.len() - 1));
+            let first = if rng.random() { 0 } else { first };
+            let forgets_at = if rng.random() { 0 } else { rng.random_range(0..=last - first) };
+            let version = views[at].opening.version;
+            let mut sightings =
+                Vec::from_iter(keys.iter().map(|&key| Sighting { key, shard, has: version, shows: version }));
+            let renewed = if rng.random() { &mut sightings[..] } else { &mut [] };
+            let ledger = ledger(shard, &views[first..=last], forgets_at, renewed);
+            ledgers.push((shard, at, ledger, sightings));
+        }
+    }
     let mut answers = Vec::new();
-    for &(shard, at, ref ledger) in &ledgers {
+    for &(shard, at, ref ledger, ref sightings) in &ledgers {
         let views = &net.views[usize::from(shard)];
-        let (so_far, version): (_, Version) = (bits_by_item(&views[..=at]), views[at].opening.version);
-        for (key, all) in bits_by_item(views) {
-            let shows = so_far.get(&key).copied().unwrap_or(0);
-            let sighting = Sighting { key, shard, has: version, shows: version };
+        let so_far = bits_by_item(&views[..=at]);
+        for (&sighting, all) in sightings.iter().zip(bits_by_item(views).into_values()) {
+            let shows = so_far.get(&sighting.key).copied().unwrap_or(0);
             answers.push((at + 1 == views.len(), Answer { sighting, ledger, shows, lacks: all & !shows }));
         }
     }

@@ -51,5 +51,6 @@ while consumer.poll() is None and "missed" not in consumer.log() and time.time()
     time.sleep(0.1)
 verdict(
     "missed" not in consumer.log(),
-    f"in {time.time() - began:.1f} s the others got {pages[True] - before} pages, and `liana changes` printed {consumer.log()[:90]!r}",
+    f"in {time.time() - began:.1f} s the others got {pages[True] - before} pages, "
+    f"and `liana changes` printed {consumer.log()[:90]!r}",
 )

@@ -51,5 +51,6 @@ took = time.time() - began
 assert '"op"' in earlier.log()
 verdict(
     '"op"' not in new.log() or took > 5,
-    f"after {took:.1f} s, `liana changes` has the code {new.poll()}, and says: {new.log()[:160].strip()}",
+    f"after {took:.1f} s, `liana changes` has the exit code {new.poll()}, "
+    f"and says: {new.log()[:160].strip()}",
 )

@@ -177,17 +177,19 @@ impl Queue {
             (earlier.request, earlier.asked_at) = (request, now.steady);
             return;
         }
-        let (shard, after) = request.position();
-        let mut kept =
-            self.kept_places.extract_if((shard, after, 0)..=(shard, after, Place::MAX), |_, _| true);
-        let place = kept.next().map(|((_, _, place), _)| place);
-        drop(kept);
-        let place = place.unwrap_or_else(|| self.new_place());
+        let place = self.take_kept_place(&request).unwrap_or_else(|| self.new_place());
         let index = self.queued.partition_point(|it| it.place < place);
         self.queued.insert(index, Queued { request, place, asked_at: now.steady });
         if self.queued.len() > MAX_QUEUED {
             self.take_out(MAX_QUEUED, now);
         }
+    }
+
+    fn take_kept_place(&mut self, request: &PageRequest) -> Option<Place> {
+        let (shard, after) = request.position();
+        let (&key, _) = self.kept_places.range((shard, after, 0)..=(shard, after, Place::MAX)).next()?;
+        self.kept_places.remove(&key);
+        Some(key.2)
     }
 
     fn new_place(&mut self) -> Place {

@@ -47,7 +47,9 @@ impl ForgottenNeeds {
 
     /// From now on, every state counts as showing the blocks whose Unix times are old.
     pub fn settle(&mut self, is_old: impl Fn(u64) -> bool) {
-        while self.raises.pop_front_if(|raise| is_old(raise.by.wall_us)).is_some() {}
+        while self.raises.front().is_some_and(|raise| is_old(raise.by.wall_us)) {
+            self.raises.pop_front();
+        }
         if self.raises.is_empty() {
             self.raises = VecDeque::new();
         }

@@ -180,13 +180,13 @@ fn read_many_objects_beside_blocks(more: &str) -> Checked {
     // No new object then gets one of these ids.
     call(&mut cluster, &String::from_iter((1..=300).map(|id| format!("OBJ.PUT {id} note 0;"))))?;
     let mut number = 0;
-    let replies = read_beside_blocks(&mut cluster, 30 * MS, &read, || {
+    let replies = read_beside_blocks(&mut cluster, 15 * MS, &read, || {
         number += 1;
         let id = number * 7 % 150 + 1;
-        format!("OBJ.PUT {id} note {number} ISOLATED; OBJ.PUT {} note {number}; {more}", id + 150)
+        format!("OBJ.PUT {id} note {number} ISOLATED; OBJ.PUT {} note {number}; {more}", 301 - id)
     })?;
     for objects in replies.into_iter().map(objects) {
-        assert_eq!(objects[..150], objects[150..]);
+        assert!(objects.iter().eq(objects.iter().rev()), "{objects:?}");
     }
     Ok(())
 }

@@ -15,7 +15,7 @@ We did not let the target fall back to three voters. The config cannot tell whet
 
 **Test.** `a_change_that_gives_a_vote_to_a_lost_region_holds_up_no_repair`, with the planted defect *move-awaits-absent-voter*.
 
-**Cost.** Such a shard goes from surviving two further failures to one while the region is still lost, as the change asks. A move that would leave it none still waits, and keeps its turn.
+**Cost.** Such a shard goes from surviving two further failures to one while the region is still lost, as the change asks. A move that would leave it none still waits. So [a move that copies nothing takes no repair's turn](../../core/model/src/cluster/steps.rs), which `moves_that_copy_nothing_and_never_end_hold_up_no_repair` tests.
 
 **Not repaired.** In seed 231 a cluster began to survive only a node, and a shard's home region was lost before its voters had gathered there. The shard keeps serving from the other regions, and nothing replaces its voters until the home returns or is changed.
 At its target it would have stopped, so the check leaves such a shard out.

@@ -140,6 +140,10 @@ impl Topology {
         let under_way = moving.iter().filter(|&&shard| !is_waiting(shard)).count();
         let (left, mut votes_left) =
             (at_once.saturating_sub(under_way), VOTES_AT_ONCE.saturating_sub(under_way));
+        // A move that copies nothing may be waiting for an absent voter, so it takes no repair's turn.
+        let is_copying =
+            |&&shard: &&ShardId| !is_waiting(shard) && placement(shard).awaited_copies().next().is_some();
+        let mut repairs_left = at_once.saturating_sub(moving.iter().filter(is_copying).count());
         let mut allowance = Allowance { frozen: &moving | stalled, chosen: BTreeSet::new(), left };
         allowance.frozen.extend(self.shards().filter(|&shard| self.lacks_voters(shard)));
 
@@ -153,13 +157,18 @@ impl Topology {
             let given_back = votes::give_back(self, restored.unwrap_or_else(|| present.clone()), &target);
             let passed_on = votes::pass_on(self, shard, given_back);
             let may_copy = !(votes_come_first && passed_on.voters.len() > present.voters.len());
+            let has_turn = match self.is_repair(shard, &target) {
+                true => repairs_left > 0,
+                false => allowance.left > 0 && !upkeep.is_held,
+            };
             if stalled.contains(&shard) && !moving.contains(&shard) {
                 plan.leaves_any_behind = true;
             } else if moving.contains(&shard) {
                 // A shard that is already moving is always redirected, because its present target may include a dead node.
                 allowance.chosen.insert(shard);
-            } else if may_copy && allowance.left > 0 && (self.is_repair(shard, &target) || !upkeep.is_held) {
-                allowance.left -= 1;
+            } else if may_copy && has_turn {
+                (allowance.left, repairs_left) =
+                    (allowance.left.saturating_sub(1), repairs_left.saturating_sub(1));
                 allowance.chosen.insert(shard);
             } else {
                 is_any_queued = true;

@@ -74,3 +74,19 @@ fn a_held_change_of_what_is_survived_keeps_no_shard_from_its_votes_and_copies() 
         assert!(config.shards().all(|shard| copies(shard) == 2), "{from:?}");
     }
 }
+
+/// Their primaries wait, since the shards would survive no further failure at their targets.
+#[test]
+fn moves_that_copy_nothing_and_never_end_hold_up_no_repair() {
+    let spec = ClusterSpec { shards: 24, ..ClusterSpec::uniform(3, 8, 1, Survive::Node) };
+    let first = Topology::new(spec).unwrap();
+    let lost = Vec::from_iter(first.present_in(2, Role::Leader).map(|it| Edit::Away(it, 0)));
+    let step = |config: Topology| config.next_moves(&BTreeSet::new(), &BTreeMap::new(), 1).unwrap_or(config);
+    let stuck = step(step(edited(edited(first, lost), [Edit::Survive(Survive::Region)])));
+    let resting = Vec::from_iter(stuck.shards().filter(|&shard| !stuck.placement(shard).is_moving()));
+    let dead = stuck.group(resting[0]).replicas().find(|&it| stuck.region_of(it) == 0).unwrap();
+    let config = step(edited(stuck, [Edit::Away(dead, 0), Edit::Overdue(dead)]));
+    let is_repaired =
+        |&shard: &_| config.placement(shard).from.contains(&dead) && !config.group(shard).has(dead);
+    assert!(resting.iter().any(is_repaired));
+}

@@ -4,7 +4,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Losses and wrong answers
 
-- On the branch `isolation-seed-8132`, `liana-sim --isolation --seeds 8132` finds no serial order. The `CONFLICT` that has no place agrees with the reads: a block with `KEEP 2` had dropped the checked link together with its own. We did not find out whether the checker or that block's feed is wrong.
 
 ## Refusals and delays
 

@@ -69,6 +69,12 @@ impl<'a> Feed<'a> {
         self.0[key.index()].get(graph.made[key.index()] as usize).copied()
     }
 
+    /// The key's change at that version, if the graph lacks it.
+    fn missing_at(&self, graph: &Graph, key: Key, version: u64) -> Option<&'a Change> {
+        let missing = &self.0[key.index()][graph.made[key.index()] as usize..];
+        missing.iter().take_while(|it| it.version <= version).find(|it| it.version == version).copied()
+    }
+
     /// The oldest change that the graph lacks.
     pub fn oldest_missing(&self, graph: &Graph) -> Option<&'a Change> {
         let next = self.0.iter().zip(&graph.made).filter_map(|(changes, &made)| changes.get(made as usize));
@@ -186,11 +192,13 @@ impl<'a> Draft<'a, '_> {
             }
             graph.made[key.index()] += 1;
         }
+        // No other step can make a delete at a cap's version. Its link may not even have been added yet, and the search would
+        // then learn that the cap came too early only when that link was next used.
         for (write, ack) in writes.iter().zip(acks.unwrap_or_default()) {
             let &Write::Add { link: Link(id, kind, _), keep: Some(_), .. } = write else { continue };
-            let mut next = Link::all_in(id, kind).filter_map(|link| self.feed.next(&graph, Key::Link(link)));
+            let missing = |link| self.feed.missing_at(&graph, Key::Link(link), ack.version);
             if let Some(missed) =
-                next.find(|it| it.version == ack.version).filter(|_| write.changes_its_key(Some(ack)))
+                Link::all_in(id, kind).find_map(missing).filter(|_| write.changes_its_key(Some(ack)))
             {
                 return Err(format!("its KEEP would not make {missed:?}"));
             }
@@ -311,5 +319,40 @@ impl<'a> Draft<'a, '_> {
             }
         }
         Ok(was_found.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The cap deletes its own link at either place, so only the other link's delete shows which is right.
+    #[test]
+    fn a_cap_cannot_come_before_the_add_of_a_link_that_it_has_deleted() {
+        let [kept, dropped, own] = [3, 2, 1].map(|id2| Link(0, Kind::Tag, id2));
+        let change = |link, version, is_set: bool| Change {
+            key: Key::Link(link),
+            version,
+            value: is_set.then(Value::default),
+        };
+        let changes = vec![
+            change(kept, 1, true),
+            change(dropped, 2, true),
+            change(own, 3, true),
+            change(dropped, 3, false),
+            change(own, 3, false),
+        ];
+        let history = History { changes, ..History::default() };
+        let feed = Feed::of(&history);
+        let add = |graph: Graph, &(link, keep, version): &(Link, Option<usize>, u64)| {
+            let writes =
+                [Write::Add { link, time: 0, data: String::new(), if_absent: false, limit: None, keep }];
+            let draft = graph.run(&feed, &writes, Cap::DoomedFirst).ok()?;
+            Some(draft.commit(&writes, Some(&[Ack { result: 1, version }])).ok()?.0)
+        };
+        let fits = |adds: &[_]| adds.iter().try_fold(Graph::empty(), add).is_some();
+        let (first, second, capped) = ((kept, None, 1), (dropped, None, 2), (own, Some(1), 3));
+        assert!(fits(&[first, second, capped]));
+        assert!(!fits(&[first, capped]));
     }
 }

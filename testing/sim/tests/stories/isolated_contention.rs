@@ -90,6 +90,8 @@ fn hot_counter_with_syncs_of(sync: Micros) -> Checked<BTreeMap<String, usize>> {
 
 #[test]
 fn a_hot_counter_on_slow_disks_goes_on() -> Checked {
+    let codes = hot_counter_with_syncs_of(200 * MS)?;
+    assert!(codes.get("OK") >= Some(&10) && !codes.contains_key("UNKNOWN"), "{codes:?}");
     let codes = hot_counter_with_syncs_of(400 * MS)?;
     assert!(codes.get("OK") >= Some(&10) && codes.get("UNKNOWN") < codes.get("OK"), "{codes:?}");
     Ok(())

@@ -45,6 +45,11 @@ fn restore(cluster: &mut Cluster, machines: Machines, spared: &[NodeId]) -> Chec
 
 /// Does what `liana recover --restored --all` does among the running nodes.
 fn recover_restored(cluster: &mut Cluster) -> Checked {
+    recover_without_waiting(cluster)?;
+    cluster.run_for(10 * SECOND)
+}
+
+fn recover_without_waiting(cluster: &mut Cluster) -> Checked {
     let running =
         Vec::from_iter(cluster.world.nodes().into_iter().filter(|&it| cluster.world.is_running(it)));
     for leader in cluster.world.tier(Role::Leader).into_iter().filter(|it| running.contains(it)) {
@@ -56,7 +61,7 @@ fn recover_restored(cluster: &mut Cluster) -> Checked {
         let copy = running.iter().find_map(|&it| Some((it, find_copy(cluster, it, shard, CopyState::Live)?)));
         cluster.recover(shard, copy.expect("some leader has a copy"), &running)?;
     }
-    cluster.run_for(10 * SECOND)
+    Ok(())
 }
 
 /// Makes one change of the config for each of these numbers.
@@ -155,9 +160,19 @@ fn a_leader_that_was_silent_in_the_recovery_carries_its_config_over_with_its_mov
     Ok(())
 }
 
-/// The silent leader has either given its replica away in the lost moves, or got one.
 #[test]
 fn a_config_that_is_carried_over_leaves_a_recovered_shard_where_it_is() -> Checked {
+    check_return_after_lost_moves(true)
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn so_it_does_if_its_leader_returns_before_the_recovery_has_been_recorded() -> Checked {
+    check_return_after_lost_moves(false)
+}
+
+/// The silent leader has either given its replica away in the lost moves, or got one.
+fn check_return_after_lost_moves(has_waited: bool) -> Checked {
     for (shard, has_copy) in [(SHARD, false), (SHARD, true), (CATALOG, false), (CATALOG, true)] {
         let spec = ClusterSpec { shards: CATALOG, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
         let mut setup = Setup { spec, ..three_regions() };
@@ -180,12 +195,19 @@ fn a_config_that_is_carried_over_leaves_a_recovered_shard_where_it_is() -> Check
         }
         let lost = config_at(&cluster, silent);
         restore(&mut cluster, machines, &[silent])?;
-        recover_restored(&mut cluster)?;
-        save(&mut cluster, follower, put(id, "after the recovery"))?;
+        if has_waited {
+            recover_restored(&mut cluster)?;
+            save(&mut cluster, follower, put(id, "after the recovery"))?;
+        } else {
+            recover_without_waiting(&mut cluster)?;
+        }
 
         cluster.world.start(silent)?;
         cluster.run_for(20 * SECOND)?;
-        assert!(cluster.lost_shards(&cluster.world.nodes()).is_empty(), "{shard} {has_copy}");
+        assert!(cluster.lost_shards(&cluster.world.nodes()).is_empty(), "the defect: {shard} {has_copy}");
+        if !has_waited {
+            continue;
+        }
         assert!(config_at(&cluster, follower).epoch() > lost.epoch());
         assert_all_have_one_config(&cluster);
         cluster.await_healthy()?;

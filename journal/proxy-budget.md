@@ -10,7 +10,7 @@ three times its bound, while an idle one [refused](bugs/proxy-sheds-reads-withou
 - **Growth is reported where it happens**: a connection's at the end of its turn, a read's at each answer and each round, and a link's as it receives or is given a command. The full count, which walks all connections, follows once that adds up to a 32nd of the memory.
 - **One queue for all that waits.** The pacing's backlog already held the reads with parts to send. It is now in the order of the replies, and also holds plans between two rounds, and reads whose answers were dropped. So a round takes its memory only when it is about to be sent.
 - **The follower's rule for room**, `liana_plan::Room`, which both now call. The read whose reply is next always goes on, and the others while the connection holds under a third of its limit.
-- **Wide rounds also ask the thread.** A round of over 200 ids waits while half of the memory is in use, unless no other is running. Narrow ones never wait for others' memory, so a greedy client does not slow a render.
+- **Wide rounds also ask the thread.** A round of over 200 ids waits while half of the memory is in use, unless [it fits beside those that are running](bugs/stuck-round-keeps-turn.md). Narrow ones never wait for others' memory, so a greedy client does not slow a render.
 
 ## What we did not build
 

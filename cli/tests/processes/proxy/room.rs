@@ -19,11 +19,14 @@ fn widest_plan() -> String {
     format!("PLAN QUIET RANGE 1 follows 0 1000{steps}")
 }
 
-/// Counts the whole replies to [`widest_plan`]. A slow machine may leave some too little time, but none may lack room for an answer.
+/// Expects whole replies to [`widest_plan`]. A plan may be refused only if it has waited for seconds, as on a slow machine.
 #[track_caller]
 fn count_answered(lines: &[String]) -> usize {
-    let lacks_room = |line: &&String| line.contains("too many replies") || line.contains("too large");
-    assert_eq!(lines.iter().find(lacks_room), None);
+    let is_expected = |line: &&String| {
+        ["*20", "$-1", "+OK"].contains(&line.as_str())
+            || ["waited too long", "not answered in time"].iter().any(|reason| line.contains(reason))
+    };
+    assert_eq!(lines.iter().find(|line| !is_expected(line)), None);
     lines
         .split(|line| line == "*20")
         .filter(|steps| steps.iter().filter(|it| *it == "$-1").count() == 20)

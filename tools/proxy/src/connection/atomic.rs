@@ -21,6 +21,7 @@ use crate::upstream::{LinkId, Upstream};
 const MAX_ATTEMPTS: u8 = 8;
 const MAX_CATCH_UPS: u8 = 3;
 
+#[derive(Default)]
 pub struct Atomic {
     /// The ids that are known before the first attempt.
     ids: Vec<Id>,

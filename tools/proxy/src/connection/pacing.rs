@@ -4,6 +4,9 @@
 //! counting once it has a ticket: a slow shard must not hold up the items of the others. A deep pipeline that this would make late moves
 //! to its private link, where it delays nobody. It leaves a follower that sits on a read which another then answers.
 //!
+//! A follower gives tickets for large hits too, and their answers would fill the link. So the parts that have tickets are limited by the
+//! size that their answers are [expected](Expected) to have.
+//!
 //! Reads take their turns in the order of their replies, and each only while it has [room](super::room).
 
 use std::collections::VecDeque;
@@ -26,9 +29,10 @@ const MAX_PACED_WAIT: Millis = 250;
 const SMALL_ITEM_BYTES: usize = 1 << 10;
 /// Until an answer has come, an item is taken to be this large.
 const UNKNOWN_ITEM_BYTES: usize = 8 << 10;
-/// A part that may have a larger answer goes on counting when it has a ticket. A follower gives tickets for large hits too, and
-/// their answers would fill the link.
+/// A ticket for a smaller answer counts for nothing.
 const SMALL_PART_BYTES: usize = 256 << 10;
+/// Each large ticket that is overdue divides the expected size by this. So one that is merely slow lets only a few more parts go.
+const OVERDUE_DIVISOR: usize = 4;
 /// As many as a typical round has.
 const PREFETCHED_PARTS: usize = 8;
 
@@ -42,8 +46,20 @@ pub struct Pacing {
     pub shunned: Tried,
     /// A moving average of the size of an item's answer.
     item_bytes: usize,
-    /// That size in the latest answer.
-    latest_item_bytes: usize,
+    expected: Expected,
+    /// The expected size of the answers that have tickets.
+    ticket_bytes: usize,
+}
+
+/// The size of an item in the latest answer to each kind of read. An atomic plan may find far fewer items than it could, and reads
+/// that cross regions may be stuck while others are answered.
+struct Expected([[usize; 2]; 2]);
+
+impl Expected {
+    #[inline]
+    fn item_bytes(&mut self, read: &Read) -> &mut usize {
+        &mut self.0[usize::from(read.atomic.is_some())][usize::from(read.may_cross_regions)]
+    }
 }
 
 impl Default for Pacing {
@@ -55,7 +71,8 @@ impl Default for Pacing {
             is_outrun: false,
             shunned: Tried::new(),
             item_bytes: 0,
-            latest_item_bytes: UNKNOWN_ITEM_BYTES,
+            expected: Expected([[UNKNOWN_ITEM_BYTES; 2]; 2]),
+            ticket_bytes: 0,
         }
     }
 }
@@ -63,12 +80,35 @@ impl Default for Pacing {
 impl Pacing {
     /// Whether no part counts.
     pub fn is_idle(&self) -> bool {
-        self.in_flight == 0
+        self.in_flight == 0 && self.ticket_bytes == 0
+    }
+
+    #[inline]
+    fn is_full(&self) -> bool {
+        self.in_flight >= self.limit || self.ticket_bytes >= ANSWER_BYTES
     }
 
     /// Stops counting the part, if it still counts.
     pub fn release(&mut self, part: &mut Part) {
         self.in_flight -= std::mem::take(&mut part.weight_in_flight);
+        self.ticket_bytes -= std::mem::take(&mut part.ticket_bytes);
+    }
+
+    fn note_ticket(&mut self, read: &mut Read, at: usize) {
+        self.release(&mut read.parts[at]);
+        let bytes = read.items_of(at) * *self.expected.item_bytes(read);
+        if bytes > SMALL_PART_BYTES && !read.is_private && !read.is_unpaced {
+            read.parts[at].ticket_bytes = bytes;
+            self.ticket_bytes += bytes;
+        }
+    }
+
+    /// The part probably waits for a slow shard, and so may those after it. They must not hold up the reads of other shards.
+    pub fn note_overdue(&mut self, read: &mut Read, at: usize) {
+        if read.parts[at].ticket_bytes > 0 {
+            self.release(&mut read.parts[at]);
+            *self.expected.item_bytes(read) /= OVERDUE_DIVISOR;
+        }
     }
 
     #[inline]
@@ -81,14 +121,19 @@ impl Pacing {
     }
 
     /// A follower has had no room for an answer, which was therefore large.
-    pub fn note_full_link(&mut self) {
-        (self.limit, self.latest_item_bytes) = (1, ANSWER_BYTES);
+    pub fn note_full_link(&mut self, read: &Read) {
+        (self.limit, *self.expected.item_bytes(read)) = (1, ANSWER_BYTES);
     }
 
-    pub fn note_answer(&mut self, items: usize, bytes: usize) {
+    #[inline]
+    pub fn note_answer(&mut self, read: &Read, at: usize, bytes: usize) {
+        *self.expected.item_bytes(read) = bytes / read.items_of(at).max(1);
+        self.note_size(read.items_of(at), bytes);
+    }
+
+    fn note_size(&mut self, items: usize, bytes: usize) {
         self.limit = (self.limit + 1).min(items * ANSWER_BYTES / bytes).clamp(1, MAX_LIMIT);
-        self.latest_item_bytes = bytes / items.max(1);
-        self.item_bytes = (self.item_bytes * (MAX_LIMIT - 1) + self.latest_item_bytes) / MAX_LIMIT;
+        self.item_bytes = (self.item_bytes * (MAX_LIMIT - 1) + bytes / items.max(1)) / MAX_LIMIT;
     }
 }
 
@@ -111,7 +156,7 @@ impl Connection {
                 Some(State::Read(read)) => Some(read),
                 _ => None,
             };
-            let is_paced = self.pacing.in_flight >= self.pacing.limit;
+            let is_paced = self.pacing.is_full();
             if read.is_some_and(|read| read.round_ended_at.is_some()) {
                 if is_paced || !self.begin_round(number, upstream) {
                     return;
@@ -146,24 +191,64 @@ impl Connection {
     /// Learns that a follower will answer later.
     pub fn take_ticket(&mut self, waiter: Waiter, upstream: &mut Upstream) {
         let Some((read, at)) = unanswered(&mut self.queue, waiter) else { return };
-        read.parts[at].has_ticket = true;
-        if read.items_of(at) * self.pacing.latest_item_bytes <= SMALL_PART_BYTES {
-            self.pacing.release(&mut read.parts[at]);
-            self.send_backlog(upstream);
-        }
+        self.pacing.note_ticket(read, at);
+        self.send_backlog(upstream);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use liana_protocol::resp::ReadRequest;
+
     use super::*;
+    use crate::connection::atomic::Atomic;
+
+    fn atomic_read(items: usize, may_cross_regions: bool) -> Read {
+        let mut atomic = Box::<Atomic>::default();
+        atomic.items = items;
+        let mut read = Read::whole(&[b"READ"], &ReadRequest::default(), 1, atomic, false);
+        read.may_cross_regions = may_cross_regions;
+        read
+    }
+
+    /// Sends `FRESH` reads, each of which gets a ticket, until the pacing is full or a thousand have gone.
+    fn fill_with_tickets(pacing: &mut Pacing, items: usize) -> Vec<Read> {
+        let mut reads = Vec::new();
+        while !pacing.is_full() && reads.len() < 1000 {
+            let mut read = atomic_read(items, true);
+            read.parts[0].weight_in_flight = read.weight(0);
+            pacing.in_flight += read.weight(0);
+            pacing.note_ticket(&mut read, 0);
+            reads.push(read);
+        }
+        reads
+    }
+
+    #[test]
+    fn tickets_count_by_the_size_of_the_answers_to_reads_of_their_kind() {
+        let mut pacing = Pacing::default();
+        pacing.note_answer(&atomic_read(300, true), 0, 300 << 10);
+        pacing.note_answer(&atomic_read(1, false), 0, 1 << 20);
+        assert_eq!(fill_with_tickets(&mut pacing, 300).len(), ANSWER_BYTES.div_ceil(300 << 10));
+    }
+
+    #[test]
+    fn one_overdue_ticket_lets_a_few_more_reads_go_and_several_let_all() {
+        let mut pacing = Pacing::default();
+        pacing.note_answer(&atomic_read(1000, true), 0, ANSWER_BYTES + 4000);
+        for expected in [1, OVERDUE_DIVISOR, 1000] {
+            let mut reads = fill_with_tickets(&mut pacing, 1000);
+            assert_eq!(reads.len(), expected);
+            reads.iter_mut().for_each(|read| pacing.note_overdue(read, 0));
+        }
+    }
 
     #[test]
     fn only_a_connection_whose_recent_answers_are_small_may_go_unpaced() {
         let mut pacing = Pacing::default();
-        (0..INITIAL_LIMIT).for_each(|_| pacing.note_answer(1, 20_000));
+        (0..INITIAL_LIMIT).for_each(|_| pacing.note_size(1, 20_000));
         assert!(pacing.item_bytes > SMALL_ITEM_BYTES);
-        (0..1000).for_each(|_| pacing.note_answer(1, 500));
+        (0..1000).for_each(|_| pacing.note_size(1, 500));
         assert!(pacing.item_bytes <= SMALL_ITEM_BYTES);
     }
 }

@@ -84,8 +84,9 @@ impl Connection {
             return false;
         }
         let items = read_of(&mut self.queue, number).plan_mut();
-        if items.most_ids_in_next_round() > WIDE_ROUND {
-            items.wide_round = upstream.memory.admit_wide_round();
+        let ids = items.most_ids_in_next_round();
+        if ids > WIDE_ROUND {
+            items.wide_round = upstream.memory.admit_wide_round(ids);
             if items.wide_round.is_none() {
                 return false;
             }

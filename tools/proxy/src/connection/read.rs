@@ -83,8 +83,9 @@ pub struct Part {
     pub attempts_in_flight: u8,
     /// What it now counts for in its connection's [pacing](super::pacing).
     pub weight_in_flight: usize,
+    /// What it counts for in place of that, once it has a ticket.
+    pub ticket_bytes: usize,
     pub last_sent_at: Millis,
-    pub has_ticket: bool,
     /// How often a follower has had no room for its answer.
     pub full_links: u8,
     pub is_answered: bool,
@@ -243,8 +244,8 @@ impl Read {
                     tried: Tried::new(),
                     attempts_in_flight: 0,
                     weight_in_flight: 0,
+                    ticket_bytes: 0,
                     last_sent_at: 0,
-                    has_ticket: false,
                     full_links: 0,
                     is_answered: false,
                     is_handed_over: false,

@@ -248,7 +248,7 @@ impl Connection {
         }
         let bytes = answer.values.iter().map(|value| value.len()).sum();
         if answer.values.iter().any(|value| value[0] != b'-') {
-            self.pacing.note_answer(read_of(&mut self.queue, number).items_of(at), bytes);
+            self.pacing.note_answer(read_of(&mut self.queue, number), at, bytes);
         }
         if !self.admit_answer(number, at, bytes, upstream) {
             return;
@@ -341,15 +341,23 @@ impl Connection {
         if let Some(since) = read.round_ended_at {
             return self.shed_plan_if_late(number, age, since, upstream);
         }
+        if read.is_plan()
+            && read
+                .parts
+                .iter()
+                .any(|it| it.attempts_in_flight > 0 && upstream.now >= it.last_sent_at + ASK_ANOTHER_AFTER)
+        {
+            // It probably waits for a slow shard, which must not hold up the wide rounds of others for longer.
+            read.plan_mut().wide_round = None;
+        }
         let lacks_room = !self.may_send(number);
         for at in 0..read_of(&mut self.queue, number).parts.len() {
             let waiter = Waiter { connection: self.id, number, part: Some(at as u16), round };
             let Some((read, _)) = unanswered(&mut self.queue, waiter) else { continue };
-            let (part, followers) = (&mut read.parts[at], &upstream.followers);
-            // It may wait for a slow shard, which must not hold up the reads of the others for longer.
-            if part.has_ticket && upstream.now >= part.last_sent_at + ASK_ANOTHER_AFTER {
-                self.pacing.release(part);
+            if upstream.now >= read.parts[at].last_sent_at + ASK_ANOTHER_AFTER {
+                self.pacing.note_overdue(read, at);
             }
+            let (part, followers) = (&read.parts[at], &upstream.followers);
             if age >= DEADLINE && lacks_room && part.is_unsent() {
                 self.fail_part(number, at, &waited_too_long(), upstream);
             } else if age >= DEADLINE {

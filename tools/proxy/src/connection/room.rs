@@ -78,12 +78,13 @@ impl Connection {
     /// a refusal, and its part waits to be sent again.
     #[cold]
     pub(super) fn postpone_if_link_was_full(&mut self, answer: &Answer, at: usize) -> bool {
-        let part = &mut read_of(&mut self.queue, answer.waiter.number).parts[at];
+        let read = read_of(&mut self.queue, answer.waiter.number);
+        let part = &mut read.parts[at];
         let is_postponed = part.full_links < MAX_FULL_LINKS
             && answer.values.iter().any(|value| Error::is_too_many_replies(value));
         if is_postponed {
             part.full_links += 1;
-            self.pacing.note_full_link();
+            self.pacing.note_full_link(read);
             self.postpone(answer.waiter.number, at);
         }
         is_postponed

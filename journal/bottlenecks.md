@@ -47,6 +47,4 @@ With caches that held the whole graph, one flood of 240,000 a second kept 73,000
 
 ### Without priorities
 
-**Stock clients miss the target by far, and by more than before.** In two pairs of floods of 150,000 a second for 8 s, 4,000 a second were on time, against 11,000 and 7,000. The new build answers far more renders, but late: 15,000 to 75,000 a second after the first, against up to 13,000. Both were on time again within 2 s of the end.
-
-We have not traced it. A leader's wait swung between 0 and 140 ms, and only the threshold of backlogged connections was on. Our guess is that shedding six whole connections is so coarse that the bottleneck often has room, which lowers the integral term.
+At 6ec87403, stock clients kept 4,000 renders a second on time in a flood of 150,000, against 7,000 to 11,000 before. [That is mended](bugs/flood-without-priorities-swings.md), but **they still miss the target**: about 35,000 a second are on time, and a sixth to a quarter of those that are served are late.

@@ -14,3 +14,6 @@ A later draft took the wait for zero with under 64 misses, and measured the base
 **Test.** `a_slow_leader_that_has_room_is_served_whole_again_within_five_seconds_of_a_hiccup`, for each wait from 15 to 59 ms, and `limits/shedding_outlasts_hiccup.py`.
 
 **Cost.** In a real overload of a slow disk, the misses that are served take 18 ms more than the disk does, and not 18 in all. A base that was measured during a hiccup takes about a second to fall.
+
+**What is left.** With reads of 200 ms, an independent test had 60% of 500 misses a second shed for as long as it ran, although the leader could answer 2,400. At 80 ms it ended within 3 s.
+Letting the base fall by at most 1 ms in a step did not help. Our guess is that such a disk's waits vary by more than the target of 18 ms, whatever the base is. `limits/slow_disk_sheds_for_ever.py` shows it.

@@ -1,12 +1,11 @@
-"""In a flood from clients that name no priority, most of the renders that are not shed are late too.
+"""In a flood from clients that name no priority, over a fifth of the renders that are not shed are late too.
 
 Promise: a follower sheds some commands so that the rest stay fast (docs/reference/protocol.md, Overload).
 
 Trigger: three nodes share one core, and stock clients offer 150,000 renders a second, which is over twice
 what they can serve. The first four seconds are left out. CONTROL=1 offers 10,000.
 
-Cause: not traced (journal/bottlenecks.md).
-"""
+Cause: whole connections are shed, so waits swing (journal/bugs/flood-without-priorities-swings.md)."""
 
 import json
 

@@ -13,14 +13,14 @@ pub const REDRAW_EVERY: Millis = 8000;
 
 /// A client that names a priority prefers an early refusal to a late answer, so shedding starts quickly.
 const WITH_PRIORITY: SheddingPolicy =
-    SheddingPolicy { start_wait: 60, start_after: 200, max_dip: 100, target_wait: 18 };
+    SheddingPolicy { start_wait: 60, start_after: 200, max_dip: 100, target_wait: 18, is_coarse: false };
 /// Other clients may be sending a large batch, which should be served whole, so shedding starts slowly.
 pub const WITHOUT_PRIORITY: SheddingPolicy =
-    SheddingPolicy { start_wait: 150, start_after: 2000, max_dip: 700, target_wait: 18 };
+    SheddingPolicy { start_wait: 150, start_after: 2000, max_dip: 700, target_wait: 18, is_coarse: true };
 /// The two policies above must tolerate the common wait at the highest sustainable load, or shedding would
 /// never end at that load. A connection's own threshold sheds nobody else, so its target can
 /// be lower, which leaves time for a web page's other rounds of reads.
-const OWN_BACKLOG: SheddingPolicy = SheddingPolicy { target_wait: 10, ..WITH_PRIORITY };
+pub const OWN_BACKLOG: SheddingPolicy = SheddingPolicy { target_wait: 10, ..WITH_PRIORITY };
 
 /// A thread or a leader. [The table](super) says what each threshold follows, and which commands it applies to.
 #[derive(Default)]
@@ -32,6 +32,7 @@ pub struct Bottleneck {
     common_wait: Millis,
     /// It has not caught up lately. Otherwise its waits are [no sign of overload](super::room).
     is_full: bool,
+    lately_full_until: Millis,
     /// The longest own wait of any connection in this step.
     own_wait: Millis,
     has_backlog_until: Millis,
@@ -109,14 +110,29 @@ impl Bottleneck {
     /// Adjusts the thresholds. The `excused` part of the common wait sheds only the backlogged connections' commands.
     pub fn step(&mut self, common_wait: Millis, excused: Millis, is_full: bool, elapsed: Millis, now: Now) {
         (self.common_wait, self.is_full) = (common_wait, is_full);
+        if is_full {
+            self.lately_full_until = now.steady + QUIET_PERIOD;
+        }
+        let was_lately_full = self.was_lately_full(now);
         for (threshold, policy, wait) in [
             (&mut self.with_priority, &WITH_PRIORITY, common_wait.saturating_sub(excused)),
             (&mut self.without_priority, &WITHOUT_PRIORITY, common_wait.saturating_sub(excused)),
             (&mut self.backlogged, &WITHOUT_PRIORITY, common_wait + std::mem::take(&mut self.own_wait)),
         ] {
             threshold.note(wait);
+            // The room that a coarse threshold makes in each of its swings is no sign that the overload is over.
+            let is_full = if policy.is_coarse && threshold.is_on { was_lately_full } else { is_full };
             threshold.step(policy, is_full, elapsed, now);
         }
+    }
+
+    pub fn was_lately_full(&self, now: Now) -> bool {
+        now.steady < self.lately_full_until
+    }
+
+    /// Whether the connection is one of those that are being shed here for their backlogs.
+    pub fn sheds_backlog(&self, backlog: &Backlog, now: Now) -> bool {
+        self.backlogged.is_on && now.steady < backlog.backlogged_until
     }
 
     /// Whether any threshold is on, apart from those of single connections.

@@ -39,6 +39,9 @@
 //! | `Bottleneck::without_priority` | the common wait | other commands |
 //! | `Bottleneck::backlogged` | the longest wait of any connection | other commands of backlogged connections |
 //! | `Backlog::threshold` | one connection's wait | that connection's commands that name a priority |
+//!
+//! A connection that is shed at a leader sends its next commands sooner, so its backlog moves to the thread. It is no batch that could
+//! still be served whole, so there its late reads are refused at once.
 
 mod bottleneck;
 mod miss_wait;
@@ -50,7 +53,7 @@ mod threshold;
 use liana_model::{Map, Millis, NodeId, Now};
 use liana_protocol::resp::Priority;
 
-use self::bottleneck::{Asker, Backlog, Bottleneck, REDRAW_EVERY};
+use self::bottleneck::{Asker, Backlog, Bottleneck, OWN_BACKLOG, REDRAW_EVERY};
 pub use self::miss_wait::{Answers, MissWaits};
 use self::room::Room;
 use self::threshold::QUIET_PERIOD;
@@ -101,6 +104,8 @@ pub struct ClientLoad {
     at_thread: Backlog,
     /// Only the leaders for which its reads have lately been queued.
     at_leaders: Vec<LeaderBacklog>,
+    /// Until then its reads without a priority are refused, since it is shed at a leader and is behind at the thread too.
+    late_until: Millis,
 }
 
 #[derive(Default)]
@@ -114,7 +119,7 @@ struct LeaderBacklog {
 
 impl ClientLoad {
     pub fn new(client: ClientId) -> ClientLoad {
-        ClientLoad { client, at_thread: Backlog::default(), at_leaders: Vec::new() }
+        ClientLoad { client, at_thread: Backlog::default(), at_leaders: Vec::new(), late_until: 0 }
     }
 
     /// Notes that a read has waited this long for admission to the leader.
@@ -151,6 +156,13 @@ impl Overload {
             }
             now.steady < it.counts_until || !it.backlog.is_over(now)
         });
+        let is_shed_at = |it: &LeaderBacklog| {
+            self.leaders.get(&it.leader).is_some_and(|leader| leader.sheds_backlog(&it.backlog, now))
+        };
+        let is_late = input_wait > OWN_BACKLOG.target_wait
+            && self.thread.was_lately_full(now)
+            && load.at_leaders.iter().any(is_shed_at);
+        load.late_until = if is_late { now.steady + SATURATED_FOR } else { 0 };
     }
 
     /// Notes that the thread has had nothing to do for this long.
@@ -210,7 +222,8 @@ impl Overload {
         now: Now,
     ) -> bool {
         let asker = load.asks(priority);
-        let is_refused = self.thread.refuses_read(asker, Some(&load.at_thread), now)
+        let is_refused = (now.steady < load.late_until && priority.is_none())
+            || self.thread.refuses_read(asker, Some(&load.at_thread), now)
             || (self.may_shed_for_leaders(load)
                 && leaders.any(|leader| {
                     self.leaders

@@ -318,3 +318,39 @@ fn a_thread_that_loses_most_of_its_time_sheds_only_if_it_does_not_catch_up() {
         assert_eq!(has_refused, is_overload);
     }
 }
+
+/// One step of connections whose reads wait this long for admission to the first leader.
+fn queue_at_leader(region: &mut Region, loads: &mut [ClientLoad], wait: Millis, input_wait: Millis) {
+    region.now.steady += STEP_EVERY;
+    let answers = Answers { has_queue: wait > 0, ..Answers::default() };
+    region.miss_waits.add(once((0, answers)), 1024, region.now);
+    for load in loads {
+        load.note_queued(0, wait, region.now);
+        region.overload.note_backlog(load, input_wait, region.now);
+    }
+    region.overload.note_iteration(0, &region.miss_waits, region.now);
+}
+
+#[test]
+fn without_priorities_a_flood_is_not_let_in_again_between_two_long_waits() {
+    let (mut region, mut loads) = (Region::new(1), Vec::from_iter((0..100).map(ClientLoad::new)));
+    for wait in [[200; 10], [0; 10]].repeat(25).concat() {
+        queue_at_leader(&mut region, &mut loads, wait, 0);
+    }
+    let refused =
+        loads.iter().filter(|it| region.overload.refuses_miss(None, it, once(0), region.now)).count();
+    assert!(refused > 90, "{refused}");
+}
+
+#[test]
+fn a_connection_that_is_shed_at_a_leader_gets_no_time_for_a_backlog_at_the_thread() {
+    let (mut region, mut flood) = (Region::new(1), [ClientLoad::new(2)]);
+    (0..300).for_each(|_| queue_at_leader(&mut region, &mut flood, 500, 0));
+    assert!(!region.overload.refuses_hit(None, &flood[0], region.now));
+    for _ in 0..10 {
+        region.overload.note_backlog(&mut region.load, 50, region.now);
+        queue_at_leader(&mut region, &mut flood, 500, 50);
+    }
+    assert!(region.overload.refuses_hit(None, &flood[0], region.now));
+    assert!(!region.overload.refuses_hit(None, &region.load, region.now));
+}

@@ -13,6 +13,9 @@ const INTEGRAL_TIME: f32 = 200.0;
 const MAX_INTEGRATED_EXCESS: f32 = 30.0;
 /// And at least this much, of either sign. A wait that is near the target, and is not due to a queue, would hold the threshold for ever.
 const MIN_INTEGRATED_EXCESS: f32 = 10.0;
+/// A [coarse](SheddingPolicy::is_coarse) threshold remembers a wait of up to this long, and forgets this part of a millisecond in each.
+const MAX_PEAK: f32 = 120.0;
+const PEAK_FALL: f32 = 0.25;
 /// Shedding ends when the integral term has stayed this low for [`QUIET_PERIOD`].
 const OFF_LEVEL: f32 = 0.02;
 /// How long there must be no sign of overload before an overload counts as over.
@@ -25,6 +28,9 @@ pub struct SheddingPolicy {
     pub start_after: Millis,
     pub max_dip: Millis,
     pub target_wait: Millis,
+    /// The threshold refuses whole connections, of which one alone may be too much. Waits then swing between none and very long, and
+    /// a threshold that followed them down would let every connection in at once. So it rises quickly, and falls slowly.
+    pub is_coarse: bool,
 }
 
 /// One controller. It refuses nothing until it has been switched on by sustained long waits.
@@ -40,6 +46,8 @@ pub struct PriorityThreshold {
     /// The integral term, which is what `level` would be if waits were exactly on target.
     integral: f32,
     raised_at: Millis,
+    /// What is remembered of the last long wait.
+    peak: f32,
 }
 
 impl PriorityThreshold {
@@ -66,8 +74,9 @@ impl PriorityThreshold {
             self.is_on |= now.since(since) >= policy.start_after;
         }
         if self.is_on {
+            let wait = if policy.is_coarse { self.with_peak(wait, elapsed) } else { wait };
             let excess = |wait| wait as f32 - policy.target_wait as f32;
-            self.integrate(excess(if is_full { wait } else { 0 }), elapsed);
+            self.integrate(policy, excess(if is_full { wait } else { 0 }), elapsed);
             self.level = (self.integral + excess(wait) / FULL_EXCESS).clamp(0.0, 1.0);
         }
         if !self.is_on || self.integral > OFF_LEVEL || (is_full && self.level == 1.0) {
@@ -77,12 +86,18 @@ impl PriorityThreshold {
         }
     }
 
-    fn integrate(&mut self, excess: f32, elapsed: Millis) {
+    fn with_peak(&mut self, wait: Millis, elapsed: Millis) -> Millis {
+        self.peak = (self.peak - elapsed as f32 * PEAK_FALL).max(MAX_PEAK.min(wait as f32));
+        wait.max(self.peak as Millis)
+    }
+
+    fn integrate(&mut self, policy: &SheddingPolicy, excess: f32, elapsed: Millis) {
         let size = excess.abs().clamp(MIN_INTEGRATED_EXCESS, MAX_INTEGRATED_EXCESS);
         let increment =
             if excess > 0.0 { size } else { -size } / FULL_EXCESS * elapsed as f32 / INTEGRAL_TIME;
-        // Anti-windup: while everything is being refused, a long wait says nothing about the right level.
-        if self.level < 1.0 || increment < 0.0 {
+        // Anti-windup: while everything is being refused, a long wait says nothing about the right level. A coarse
+        // threshold would then hardly ever rise, since each of its swings ends so.
+        if policy.is_coarse || self.level < 1.0 || increment < 0.0 {
             self.integral = (self.integral + increment).clamp(0.0, 1.0);
         }
     }

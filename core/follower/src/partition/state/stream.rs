@@ -9,6 +9,7 @@ use liana_protocol::peer::{Message, StreamEvent};
 
 use super::{Fill, PartitionState};
 use crate::gate::{ItemState, Origin};
+use crate::overload::Answers;
 use crate::shared::{Gauge, PartitionView};
 
 impl PartitionState {
@@ -80,9 +81,7 @@ impl PartitionState {
             }
             StreamEvent::Answer { request, states, is_truncated } => {
                 let asked_at = self.misses.answered(request, &states, is_truncated, view, &mut self.context);
-                if let Some(asked_at) = asked_at {
-                    self.note_answer(from, asked_at, view);
-                }
+                self.note_query_answer(from, asked_at, view);
             }
             StreamEvent::SubscriptionDropped(subscription) => {
                 self.context.fallbacks.detours.note_dropped(shard, subscription);
@@ -139,13 +138,25 @@ impl PartitionState {
     fn note_answer(&mut self, from: NodeId, asked_at: Millis, view: &PartitionView) -> Millis {
         let now = self.context.now;
         let wait = now.since(asked_at).saturating_sub(view.topology.distance(view.me, from));
-        let is_local = view.topology.region_of(from) == view.topology.region_of(view.me);
-        if is_local {
+        if !self.answers_of(from, view).is_remote {
             let in_flight = || self.context.shared.totals.get(Gauge::WritesInFlight);
             self.context.shared.write_window.note_miss(wait, in_flight, now.steady);
         }
-        self.answered.entry(from).or_default().is_remote = !is_local;
         wait
+    }
+
+    /// A long walk has no wait that counts, but its answer too shows whether reads queue for its leader.
+    fn note_query_answer(&mut self, from: NodeId, asked_at: Option<Millis>, view: &PartitionView) {
+        self.answers_of(from, view);
+        if let Some(asked_at) = asked_at {
+            self.note_answer(from, asked_at, view);
+        }
+    }
+
+    #[inline]
+    fn answers_of(&mut self, leader: NodeId, view: &PartitionView) -> &mut Answers {
+        let is_remote = view.topology.region_of(leader) != view.topology.region_of(view.me);
+        self.answered.entry(leader).or_insert(Answers { is_remote, ..Answers::default() })
     }
 
     /// Handles a newly opened stream. `had` is the follower's position before it. `missed` is `None` if the

@@ -160,7 +160,7 @@ fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_a
 #[test]
 fn a_leaders_wait_is_that_of_its_fills() {
     let (leader, later) = (0, Now { steady: 500, wall_us: 0 });
-    for (offset, is_filled) in [(0, true), (Capacity::CACHE.links, false)] {
+    for (offset, is_filled) in [(0, true), (Capacity::CACHE.links, false), (4000, false)] {
         let (mut follower, mut view, shard) = streaming(leader, Key::list(7, 1));
         let head = List { version: 1, count: 5000, ..List::decode(&[]) }.encode();
         for kind in 1..=200 {
@@ -187,5 +187,6 @@ fn a_leaders_wait_is_that_of_its_fills() {
 
         assert_eq!(follower.flush(&view, later).filter(|answer| answer.read_bytes() > 0).count(), 100);
         assert_eq!(follower.context.shared.miss_waits.mean(later) > 0, is_filled);
+        assert_eq!(follower.context.shared.miss_waits.recent(later).len(), 1, "any answer tells of its room");
     }
 }

@@ -15,7 +15,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - By reading, one slow leader still [narrows the window of writes](bugs/slow-leader-sheds-for-all.md) for every shard, which could shed a bulk load to the others.
 - A leader still has [one network thread](leader-rounds.md#the-network-thread), which by our estimate fills when about 14 cores are busy.
 - By reading, a step of a follower's clock can still [refuse a held write that is rerouted](bugs/clock-step-expires-held-write.md).
-- `liana-sim --isolation --seeds 8134` had an atomic read refused with no fault, at bda735c4. The seed passes now, and was not traced. In a like failure of seed 234, the read had been sent during the faults, and the check counted it by when it ended.
+- `liana-sim --isolation` had an atomic read refused with no fault in seed 8134 at bda735c4, and in seeds 234 and 274 at about facef575. The last two reads were sent after the faults had ended, so the check is right to count them. In 274 the shard that the error names was current all the while. That fits the reads that did not converge before 4d23e2e6. All three seeds pass since, but its change of timing could explain that too.
 - A bootstrap that came 0.1 s after a follower's start once overlooked the history in its saved cache.
 - Leaders that a recovery gave up can [stop the recovered side](bugs/leftovers-stop-recovered-cluster.md) if the catalog was not recovered, and once made its shards lost.
 - While rebooted voters wait for a paused leader or a dead follower, [cached reads are refused](bugs/cached-reads-refused-while-voters-await-dead-leader.md) for up to 20 s.

@@ -5,7 +5,7 @@
 **Cause.** Beyond its limit, the primary kept the log only up to the size of what had been sent, on the ground that a longer log is not worth keeping. But the next snapshot is outrun just the same.
 The log was also given up 30 s after the snapshot, even while the receiver was catching up from it.
 
-**Fix.** The primary [keeps all that is written since its order](../../core/consensus/src/replication/snapshot_orders.rs), for as long as the receiver makes progress, with the snapshot or with the log. A nearly full disk keeps the old limit.
+**Fix.** The primary [keeps all that is written since its order](../../core/consensus/src/replication/snapshot_orders.rs), for as long as the receiver makes progress, with the snapshot or with the log. A disk that is [short of room](rebuild-fills-primarys-disk.md) keeps the old limit.
 
 We did not simply lift the limit while an order is in force. A receiver that refuses every snapshot gets order after order, and would fill the primary's disk. Each new order therefore counts from its own start.
 

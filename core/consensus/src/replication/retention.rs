@@ -33,8 +33,8 @@ const UNLIMITED_ENTRIES: usize = usize::MAX / 2;
 pub struct LogSpace {
     /// The replica's share of the node's limit, in bytes.
     pub share: usize,
-    /// The disk is not nearly full.
-    pub has_room: bool,
+    /// How many more bytes the disk can spare for the receivers of snapshots.
+    pub spare: usize,
 }
 
 impl Consensus {
@@ -70,11 +70,11 @@ impl Consensus {
     }
 
     /// A snapshot is of no use unless the log after it is still there when it arrives, however long that takes. The next
-    /// snapshot would be outrun just the same, so only a nearly full disk is a reason to give it up.
+    /// snapshot would be outrun just the same, so only a lack of disk space is a reason to give it up.
     fn log_limits(&mut self, space: LogSpace, age: Millis, connections: &Connections, now: Now) -> LogLimits {
         let LogSettings { log_entries, log_age, .. } = self.node.settings;
         let bytes = space.share;
-        match self.log_bytes_for_receivers(space.has_room, now) {
+        match self.log_bytes_for_receivers(space.spare, now) {
             Some(more) => LogLimits { entries: UNLIMITED_ENTRIES, bytes: bytes + more, min_age: 0 },
             None => LogLimits {
                 entries: self.longest_lag(connections).clamp(log_entries, log_entries * CATCH_UP_FACTOR),

@@ -101,8 +101,8 @@ impl Consensus {
     /// have made no progress for long, are forgotten here.
     ///
     /// Each needs all that has been written since its order. A transfer that is resumed began earlier, and that part of
-    /// the log is worth keeping up to the size of what has been sent.
-    pub(crate) fn log_bytes_for_receivers(&mut self, has_room: bool, now: Now) -> Option<usize> {
+    /// the log is worth keeping up to the size of what has been sent. Only that size is granted beyond the `spare` bytes.
+    pub(crate) fn log_bytes_for_receivers(&mut self, spare: usize, now: Now) -> Option<usize> {
         let mut receivers = std::mem::take(&mut self.as_primary.as_mut()?.snapshots.receivers);
         receivers.retain(|&to, receiver| {
             let lag = self.raft.last_index().saturating_sub(self.raft.matched(to));
@@ -113,9 +113,11 @@ impl Consensus {
                 && !self.is_caught_up(to)
                 && now.since(receiver.progress_at) < KEEP_LOG_AFTER_SNAPSHOT
         });
-        let since_order =
-            |it: &Receiver| if has_room { self.raft.log().bytes_from(it.ordered_at_index) } else { 0 };
-        let bytes = receivers.values().map(|receiver| receiver.bytes_sent + since_order(receiver)).max();
+        let kept_for = |it: &Receiver| {
+            let needed = it.bytes_sent + self.raft.log().bytes_from(it.ordered_at_index);
+            needed.min(spare).max(it.bytes_sent)
+        };
+        let bytes = receivers.values().map(kept_for).max();
         self.as_primary.as_mut()?.snapshots.receivers = receivers;
         bytes
     }

@@ -24,11 +24,20 @@ const RUMOUR_TICKS: u64 = 2400 / TICK;
 /// A retype is small in the log, but may move 64 KiB on each of a link's two sides. Until a block of them is applied, those bytes
 /// are in the feed, a spill file, a table, the write-ahead log and a flush. A small disk's headroom does not hold that.
 const DISK_PER_RETYPE: u64 = 2 * 5 * (64 << 10);
+/// A log may exceed its limit by a quarter, and takes up to three times its size until it is compacted. This lets it have half of the room.
+const DISK_PER_LOG_BYTE: u64 = 8;
 
 impl Store {
-    /// Tells the store how many bytes of its own disk are free.
-    pub fn set_free_disk(&mut self, bytes: Option<u64>) {
-        self.disk_space.free = bytes;
+    /// Tells the store how many bytes of its own disk are `free`, and how many it has `room` for before the disk is nearly full.
+    pub fn set_free_disk(&mut self, free: Option<u64>, room: Option<u64>) {
+        (self.disk_space.free, self.disk_space.room) = (free, room);
+    }
+
+    /// How far the node's logs together may exceed their limit for the receivers of snapshots. Dropping a log frees space only after
+    /// more has been written, so this must run out well before the room does.
+    pub(super) fn room_for_rebuilds(&self) -> usize {
+        let room = if self.disk_space.is_nearly_full { 0 } else { self.disk_space.room.unwrap_or(u64::MAX) };
+        (room / DISK_PER_LOG_BYTE) as usize
     }
 
     /// Tells the store whether its own disk is nearly full.

@@ -74,7 +74,9 @@ impl Store {
         // shared out.
         let budget = self.settings.log_bytes / self.shards.workers() / 5 * 4;
         let share = fair_share(self.replicas.values().map(Replica::log_bytes).collect(), budget);
-        let space = LogSpace { share, has_room: !self.disk_is_nearly_full() };
+        let excesses = self.replicas.values().map(|replica| replica.log_bytes().saturating_sub(share));
+        let spare = fair_share(excesses.collect(), self.room_for_rebuilds() / self.shards.workers());
+        let space = LogSpace { share, spare };
         let mut context = Context { now, connections, batch: &mut self.batch, events: &mut self.events };
         for replica in self.replicas.values_mut() {
             replica.limit_log(space, &mut context);

@@ -94,7 +94,7 @@ impl<'a> Supervisor<'a> {
         for leader in &self.node.leaders {
             let mut leader = leader.lock();
             leader.set_disk_is_nearly_full(is_nearly_full || read_only);
-            leader.set_free_disk(self.space.free());
+            leader.set_free_disk(self.space.free(), self.space.room());
         }
     }
 

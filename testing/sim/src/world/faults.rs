@@ -89,6 +89,14 @@ impl World {
         }
     }
 
+    /// Tells a running leader how much more it may store before its disk is nearly full, as the server does on every tick.
+    pub fn set_room_on_disk(&mut self, node: NodeId, bytes: u64) {
+        let change = format!("has room for {bytes} more bytes");
+        if let Some(Process::Leader(process)) = &mut self.log_fault(node, &change).0.process {
+            process.leaders_mut().into_iter().for_each(|leader| leader.set_free_disk(None, Some(bytes)));
+        }
+    }
+
     /// Tells a running leader how much of each feed its disk has room for, as the server does every few seconds.
     pub fn set_feed_allowance(&mut self, node: NodeId, bytes: u64) {
         let change = format!("has room for {bytes} bytes of each feed");

@@ -240,3 +240,25 @@ fn one_snapshot_is_enough_although_the_shard_is_written_faster_than_it_is_sent()
     }
     Ok(())
 }
+
+/// The snapshot has 50 KB and takes ten seconds, in which 400 KB are written.
+#[test]
+fn the_log_that_is_kept_for_a_snapshot_leaves_the_disk_room() -> Checked {
+    const ROOM: usize = 200_000;
+    let mut setup = three_regions();
+    (setup.leader.store.log_bytes, setup.leader.store.log_summary_entries) = (8 << 10, 8);
+    let mut cluster = far_leader_needs_a_snapshot_in(setup, 0)?;
+    let client = cluster.connect(HOME.follower);
+    let ids = Vec::from_iter(cluster.ids_on(SHARD).take(100));
+    for (round, &id) in ids.iter().cycle().take(1000).enumerate() {
+        let log = cluster.world.store(HOME.leader).unwrap().replica(SHARD).unwrap().log_bytes();
+        assert!(log < ROOM, "the log has {log} bytes");
+        cluster.world.set_room_on_disk(HOME.leader, (ROOM - log) as u64);
+        let write = cluster.model.registry.register(put(id, format!("{round:<500}.")), false).unwrap();
+        cluster.send_write(client, write, None);
+        cluster.run_for(12 * MS)?;
+    }
+    cluster.run_for(60 * SECOND)?;
+    assert_eq!(cluster.health(FAR.leader, SHARD), Some(Health::Current));
+    cluster.audit()
+}

@@ -65,7 +65,7 @@ The last row is better in this flood, and worse under a lasting overload. Its qu
 The shares' own gain is not well measured. In the one quiet pair of runs on 16 cores, the slowest write took 1.4 s at 36,000 a second with them, and 2.6 s at 27,000 without.
 A disk whose every write takes over 1.4 s looks like a queue, and leaves each follower 64 writes in flight to a shard.
 
-[A later fix](bugs/links-between-flooded-shards-time-out.md) changed the aim to 0.8 s, and holds writes back as soon as a sample is overdue.
+[A later fix](bugs/links-between-flooded-shards-time-out.md) changed the aim to 0.8 s, and holds writes back as soon as a sample is overdue. [Another](bugs/waiting-writes-hold-back-their-shard.md) added barriers, and a window for each second shard.
 
 ## The other floods, against d8c3579b
 

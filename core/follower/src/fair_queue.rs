@@ -44,8 +44,10 @@ impl<T> FairQueue<T> {
         self.line_of(client).push_back(item);
     }
 
-    pub fn push_front(&mut self, client: ClientId, item: T) {
-        self.line_of(client).push_front(item);
+    /// Puts the items before their connections' others. Both they and the lines that they open keep this order.
+    pub fn push_front(&mut self, items: Vec<(ClientId, T)>) {
+        items.iter().for_each(|&(client, _)| _ = self.line_of(client));
+        items.into_iter().rev().for_each(|(client, item)| self.line_of(client).push_front(item));
     }
 
     /// Takes the first item that `fits`, of those at the front of the next few lines.
@@ -101,12 +103,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn connections_whose_items_return_together_are_served_in_that_order() {
+        let mut queue = FairQueue::default();
+        queue.push_front(vec![(2, 10), (3, 11), (1, 12), (2, 13)]);
+        let served = Vec::from_iter(std::iter::from_fn(|| queue.pop(|&size| size, |_| true)));
+        assert_eq!(served, [10, 11, 12, 13]);
+    }
+
+    #[test]
     fn small_writes_pass_another_connections_large_ones_and_each_connection_keeps_its_order() {
         let mut queue = FairQueue::default();
         (1000..1005).for_each(|size| queue.push_back(1, size));
         assert_eq!(queue.pop(|&size| size, |_| true), Some(1000));
         [400, 401, 402, 403].into_iter().for_each(|size| queue.push_back(2, size));
-        queue.push_front(2, 399);
+        queue.push_front(vec![(2, 399)]);
         queue.push_back(3, 7);
         assert_eq!(queue.take(|&size| size == 7 || size == 1003), [7, 1003]);
         [5, 6, 8, 9].into_iter().for_each(|size| queue.push_back(4, size));

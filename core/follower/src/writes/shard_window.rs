@@ -4,9 +4,10 @@
 //! would wait in the shard's log until their deadlines, and end in `UNKNOWN`. Here they can still be refused.
 //!
 //! About one write in a tick is a *sample*. A shard applies its writes in order, so a sample has passed the shard's queue as soon as it
-//! or any later write is answered. A write that waits for a lock or for another shard therefore does not look like a queue. While a
-//! sample is overdue, writes wait, since they would only lengthen the queue. If it stays so, the window shrinks towards what the shard
-//! did answer. `journal/flooded-shards.md` has the trials.
+//! or any later command is answered. A slow sample is followed by a barrier, which waits only for the queue. Writes that wait for a lock or
+//! for another shard therefore do not look like a queue, even if there are no others. While a sample is overdue, writes wait, since they
+//! would only lengthen the queue. If it stays so, the window shrinks towards what the shard did answer. `journal/flooded-shards.md` has
+//! the trials.
 
 use std::collections::VecDeque;
 
@@ -17,6 +18,8 @@ use crate::timeouts::{TICK, TIME_TO_COMMIT};
 
 /// The wait in a shard's queue that a window aims for, beyond a write's round trips.
 const QUEUE_TIME: Millis = 800;
+/// A sample of this age is followed by a barrier, which an idle shard answers before the sample is overdue.
+const BARRIER_AFTER: Millis = QUEUE_TIME / 2;
 /// Only a sample that is this much later makes a window. With a shorter queue, no write is in danger.
 const LEEWAY_FOR_NEW_WINDOW: Millis = TIME_TO_COMMIT - QUEUE_TIME;
 /// A sample that is this much later shrinks the window without waiting for its answer.
@@ -47,6 +50,7 @@ pub struct ShardWindow {
     sent_in_tick: usize,
     /// When writes last went although there was no room.
     exceeded_at: Option<Millis>,
+    barrier_sent_at: Millis,
     /// How many writes have passed the queue.
     passed: usize,
     /// Oldest first. Each ends within its time allowed, which bounds them.
@@ -68,7 +72,7 @@ impl ShardWindow {
         if self.primary != Some(primary) {
             *self = ShardWindow { primary: Some(primary), ..ShardWindow::default() };
         }
-        if now > self.needed_at + LIFTED_AFTER {
+        if self.is_lifted(now) {
             (self.size, self.has_held_back) = (None, false);
         }
         let is_overdue = self.samples.front().is_some_and(|it| it.is_overdue(0, now));
@@ -80,6 +84,10 @@ impl ShardWindow {
             self.exceeded_at = Some(now);
         }
         self.exceeded_at == Some(now) && self.sent_in_tick < WRITES_BEYOND_WINDOW
+    }
+
+    pub fn is_lifted(&self, now: Millis) -> bool {
+        now > self.needed_at + LIFTED_AFTER
     }
 
     pub fn note_held_back(&mut self, now: Millis) {
@@ -117,6 +125,21 @@ impl ShardWindow {
             return self.samples.retain(|sample| sample.request != request);
         }
         self.passed += 1;
+        self.note_passed(request, now);
+    }
+
+    /// Returns whether a barrier must be sent now.
+    pub fn takes_barrier(&mut self, in_flight: usize, now: Millis) -> bool {
+        let is_slow = |sample: &Sample| now >= sample.sent_at.max(self.barrier_sent_at) + BARRIER_AFTER;
+        let is_due = in_flight >= FEW_WRITES && self.samples.front().is_some_and(is_slow);
+        if is_due {
+            self.barrier_sent_at = now;
+        }
+        is_due
+    }
+
+    /// Notes that the shard has applied this request, and so all earlier ones.
+    pub fn note_passed(&mut self, request: u64, now: Millis) {
         while let Some(sample) = pop_if(&mut self.samples, |sample| sample.request <= request) {
             let fitting = sample.scaled(sample.in_flight, now).min(MAX_GROWTH * sample.in_flight);
             let resize = if sample.is_overdue(0, now) { usize::min } else { usize::max };

@@ -1,6 +1,6 @@
 //! What waits for an isolated block. In most of these stories, the block holds its locks because the [`FAR`] shard is paused.
 
-use liana_model::Id;
+use liana_model::{Id, ShardId};
 use liana_sim::clients::CommandId;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
@@ -186,5 +186,49 @@ fn an_object_whose_ttl_an_undecided_block_will_cancel_is_never_seen_absent() -> 
     assert_nothing_is_held(&mut cluster)?;
     cluster.await_healthy()?;
     assert_eq!(data(&mut cluster, a)?, "block");
+    Ok(())
+}
+
+/// Locks an item, and has 50 writes a second wait for it. Returns whether another write had to wait too. That comes only every two
+/// seconds, which is too seldom to show that the shard has no queue.
+fn waits_beside(cluster: &mut Cluster, locked: &str, other: &str, far: Id) -> Checked<bool> {
+    hold(cluster, locked, far)?;
+    for _ in 0..8 {
+        let write = send(cluster, other)?;
+        for sent in 1..=100 {
+            send(cluster, locked)?;
+            cluster.run_for(10 * MS)?;
+            if sent == 20 && !is_answered(cluster, write) {
+                return Ok(true);
+            }
+        }
+        succeed(cluster, [write])?;
+    }
+    Ok(false)
+}
+
+/// Adds a link from an id of the first shard, which orders it, to one of the given shard.
+fn link_to(cluster: &Cluster, id: Id, shard: ShardId) -> String {
+    format!("LINK.ADD {id} follows {}", partners(cluster, id, shard, 0).next().unwrap())
+}
+
+#[test]
+fn writes_that_wait_for_a_lock_do_not_hold_back_their_shards_others() -> Checked {
+    for (locks_link, adds_link) in [(false, false), (false, true), (true, false)] {
+        let (mut cluster, [a, _, c]) = start(sole_voters())?;
+        let [locked, other] = [(a, locks_link), (next_id(&cluster, 0, a), adds_link)].map(|(id, is_link)| {
+            if is_link { link_to(&cluster, id, 1) } else { format!("OBJ.PUT {id} note text") }
+        });
+        assert!(!waits_beside(&mut cluster, &locked, &other, c)?, "{other} waits beside {locked}");
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn nor_do_such_links_hold_back_others_between_the_same_shards() -> Checked {
+    let (mut cluster, [a, _, c]) = start(sole_voters())?;
+    let [locked, other] = [a, next_id(&cluster, 0, a)].map(|id| link_to(&cluster, id, 1));
+    assert!(!waits_beside(&mut cluster, &locked, &other, c)?, "the defect: {other} waits beside {locked}");
     Ok(())
 }

@@ -8,7 +8,8 @@
 
 **Cause.** With one copy in each of five regions, each region votes. A primary promoted only replicas that had caught up, so it waited for the lost region, also when the target had since replaced a dead voter.
 
-**Fix.** [A leader that is away may become a voter](../../core/consensus/src/replication/membership.rs), if the group can then survive as many further failures as before, or one if that leader has the shard.
+**Fix.** [A leader that is away may become a voter](../../core/consensus/src/replication/membership.rs), if the group can then survive a further failure, and as many as before if that leader lacks the shard.
+The first version also let a group go on that could survive none before. An independent test then had an empty leader become one of three voters, and a restart of seconds give a lost region its vote for good: `empty_absent_voter.py` and `short_pause_gives_vote_to_lost_region.py`.
 The model of moves has always let lagging replicas join, so safety did not rest on the wait.
 
 We did not let the target fall back to three voters. The config cannot tell whether a moving shard's absent voter has its vote yet, and three voters survive fewer old disks.

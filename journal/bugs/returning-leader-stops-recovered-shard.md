@@ -22,3 +22,6 @@ We did not build a rule by which the returning leader drops the moves of shards 
 **Cost.** One more config after a recovery, about 25 bytes in it for each recovered shard, and up to about three seconds of `liana recover` beside an absent leader.
 
 **What is left.** A leader that returns before the record, as it may after `--no-wait`, still makes a second recovery necessary. That loses nothing, if it follows the recommendation.
+
+An independent test of the fix found that it misses a lost `liana reconfigure remove`, probably since the recovered shards' placements then name a removed node. `returning_leader_with_lost_removal_stops_shards.py` is an expected failure, and no fix has been tried.
+It also found that `liana recover` keeps waiting if a leader's return has made its shards lost again.

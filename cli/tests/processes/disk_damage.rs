@@ -16,16 +16,17 @@ use crate::unapplied_writes::saved_writes;
 
 /// Zeroes 4 KiB in the middle of each of the store's files with this extension, except for small ones.
 /// The Raft log's tables are spared: every start reads them, so the test could not show that damage to the graph is found.
-fn corrupt(data: &Path, extension: &str) {
+fn corrupt(data: &Path, extension: &str) -> Vec<std::path::PathBuf> {
     let files = fs::read_dir(data.join("store")).unwrap().map(|entry| entry.unwrap().path());
     let files = files.filter(|path| path.extension().is_some_and(|found| found == extension));
     let files = files.filter(|path| extension == "log" || holds_graph(path));
     let large = files.map(|path| (path.metadata().unwrap().len(), path)).filter(|file| file.0 > 100_000);
     let large: Vec<_> = large.collect();
     assert!(!large.is_empty(), "there is no {extension} file to damage");
-    for (length, path) in large {
+    for (length, path) in &large {
         fs::File::options().write(true).open(path).unwrap().write_all_at(&[0; 4096], length / 2).unwrap();
     }
+    large.into_iter().map(|(_, path)| path).collect()
 }
 
 /// Damages a standalone server's files of one kind, and starts it again. The server must report the damage,
@@ -132,9 +133,15 @@ fn the_scrub_finds_damage_that_nobody_reads_and_only_the_shards_that_it_touches_
     dev.fault(&format!("kill {victim}"));
     dev.fault(&format!("start {victim}"));
     dev.await_ready(victim);
-    corrupt(&dev.data_folder(victim), "sst");
+    let mut damaged = corrupt(&dev.data_folder(victim), "sst");
 
-    eventually("a replica is repaired", || dev.log(victim).contains("has been repaired"));
+    eventually("a replica is repaired", || {
+        // A compaction that had read the table already replaces it with a sound one.
+        if !damaged.iter().any(|table| table.exists()) && !dev.log(victim).contains("damage") {
+            damaged = corrupt(&dev.data_folder(victim), "sst");
+        }
+        dev.log(victim).contains("has been repaired")
+    });
     dev.await_ready(victim);
     let metric = |name| scrape(&dev.node(victim).http, name);
     eventually("the scrub finishes", || metric("liana_scrub_completed_timestamp_seconds") > 0);
@@ -526,7 +533,7 @@ fn a_voter_that_loses_its_manifest_after_a_rebuild_is_salvaged_and_rebuilt_again
 
 #[test]
 fn damage_in_the_middle_of_the_write_ahead_log_is_noticed_and_rebuilt() {
-    a_voter_is_rebuilt_by_snapshot("the store is damaged", |_, data| corrupt(data, "log"));
+    a_voter_is_rebuilt_by_snapshot("the store is damaged", |_, data| _ = corrupt(data, "log"));
 }
 
 /// The restart moves the voter's writes from its write-ahead log into a table.

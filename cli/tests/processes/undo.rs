@@ -724,19 +724,21 @@ fn so_they_do_after_a_clear_but_not_for_an_object_that_the_window_has_made() {
     db.call::<()>("LINK.DEFINE feed");
     let ids @ [cleared, replaced, cleared_later, made] = [1, 2, 3, 4];
     db.write_all([cleared, replaced, cleared_later].map(|id| format!("OBJ.PUT {id} user good")));
-    db.write_all([cleared, replaced, cleared_later].map(|id| format!("LINK.ADD {id} feed 10")));
+    db.write_all(ids.map(|id| format!("LINK.ADD {id} feed 10")));
     let (_backup, from) = (start_backup(&env, ""), now());
     db.write_all(ids.map(|id| format!("OBJ.PUT {id} user bad TTL 10000")));
     let to = now();
     db.write_all([format!("LINK.CLEAR {cleared} feed"), format!("LINK.REPLACE {replaced} feed 1 11 5 x")]);
     db.write_all([cleared, cleared_later, made].map(|id| format!("LINK.ADD {id} feed 11")));
+    db.write(&format!("LINK.ADD {made} feed 10 DATA again"));
     assert!(db.data("1 FRESH").is_some(), "the later writes came too late");
     eventually("their links are purged", || ids.iter().all(|&id| count(&mut db, id, "feed") == 0));
     db.write(&format!("LINK.CLEAR {cleared_later} feed"));
     await_covered(&env, "place", to);
 
     let report = env.run(&(undo(from, to, &env.address()) + " --type feed"));
-    assert_eq!(ids.map(|id| count(&mut db, id, "feed")), [1, 1, 0, 0], "{report}");
+    assert_eq!(ids.map(|id| count(&mut db, id, "feed")), [1, 1, 0, 1], "{report}");
+    assert_eq!(db.call::<List>(&format!("LINK.GET {made} feed 10 FRESH")).2.len(), 1, "{report}");
 }
 
 /// An object may expire before its turn, and nothing would then purge a link that had come back first.

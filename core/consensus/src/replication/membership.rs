@@ -106,7 +106,7 @@ impl Consensus {
     }
 
     /// A target names a voter that is away only if no other replica can have its vote. To wait for it would also hold up every later
-    /// repair. So the group goes on, if it then survives as many further failures as now, or one if the absent voters have the shard.
+    /// repair. So the group goes on, if it then survives a further failure, and as many as now if an absent voter lacks the shard.
     fn may_promote_absent(&self, new_voters: &[NodeId]) -> bool {
         fail::fail_point!("move-awaits-absent-voter", |_| false);
         let (members, topology) = (self.members(), &self.node.topology);
@@ -118,7 +118,7 @@ impl Consensus {
             new_voters.iter().filter(|&&it| !members.is_voter(it) && !self.is_healthy_member(it));
         let may_be_empty =
             topology.placement(self.shard).awaited_copies().any(|it| unready.clone().any(|&node| node == it));
-        let needed = if may_be_empty { spare(&members.voters) } else { spare(&members.voters).min(1) };
+        let needed = if may_be_empty { spare(&members.voters).max(1) } else { 1 };
         unready.all(|&node| topology.upkeep().is_away(node)) && spare(new_voters) >= needed
     }
 

@@ -96,30 +96,21 @@ pub fn run(args: Args) -> Result<()> {
         let mut cluster = Cluster::new(client).await?;
         let saved = args.checkpoint.as_deref().map(|path| Checkpoint::load(path, &cluster)).transpose()?;
         let is_resumed = matches!(saved, Some(Some(_)));
+        let checkpoint = match saved.flatten() {
+            Some(checkpoint) => checkpoint,
+            None => first_checkpoint(&cluster, args.from).await?,
+        };
+        let output = RefCell::new(Output::new(checkpoint, args.checkpoint.clone(), is_resumed)?);
+        output.borrow_mut().save()?;
         let mut failures = 0;
-        let mut go_on_after = async |error, cluster: &mut Cluster| {
+        while let Err(error) = print_changes(&cluster, args.until_caught_up, &output).await {
+            output.borrow_mut().save()?;
             wait_unless_fatal(error).await?;
             failures += 1;
             if let Ok(next) = async { Cluster::new(args.connect.connect_from(failures).await?).await }.await {
                 ensure!(next.id == cluster.id, "the address now leads to another cluster, {}", next.id);
-                *cluster = next;
+                cluster = next;
             }
-            Ok(())
-        };
-        let checkpoint = match saved.flatten() {
-            Some(checkpoint) => checkpoint,
-            None => loop {
-                match first_checkpoint(&cluster, args.from).await {
-                    Ok(checkpoint) => break checkpoint,
-                    Err(error) => go_on_after(error, &mut cluster).await?,
-                }
-            },
-        };
-        let output = RefCell::new(Output::new(checkpoint, args.checkpoint.clone(), is_resumed)?);
-        output.borrow_mut().save()?;
-        while let Err(error) = print_changes(&cluster, args.until_caught_up, &output).await {
-            output.borrow_mut().save()?;
-            go_on_after(error, &mut cluster).await?;
         }
         Ok(())
     })

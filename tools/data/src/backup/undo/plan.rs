@@ -69,6 +69,8 @@ pub struct Planned {
     expired_in: Option<u64>,
     /// When that state was set, if that was after the window's start. No purge until then has taken it.
     set_at: Option<Time>,
+    /// The item existed at the window's start.
+    is_older_than_window: bool,
     /// The earlier state is not certain.
     guess: Option<Box<Guess>>,
     present_value: Value,
@@ -178,13 +180,15 @@ impl Plan {
             Ok(items)
         };
         let mut items: BTreeMap<_, _> = history.for_each_shard(of_shard)?.into_iter().flatten().collect();
-        // An object that the window has made does not come back, so nor do the later links that have expired with it.
+        // An object that the window has made does not come back, so nor do the newer links that have expired with it.
         let is_new = |&(&(key, _), planned): &(&Item, &Planned)| {
             key.is_object() && planned.earlier.is_none() && window.has_expiry_of(key.id)
         };
         let new_objects: HashSet<_> = items.iter().filter(is_new).map(|((key, _), _)| key.id).collect();
         items.retain(|&item, planned| {
-            planned.expired_in.is_none() || !ids_of(item).any(|id| new_objects.contains(&id))
+            planned.expired_in.is_none()
+                || planned.is_older_than_window
+                || !ids_of(item).any(|id| new_objects.contains(&id))
         });
         let expiring = items.iter().filter(|(_, planned)| planned.earlier_value.expires.is_some());
         let expiring_links = ExpiringLinks::read(history, &moment, expiring.map(|((key, _), _)| key.id))?;
@@ -513,11 +517,11 @@ fn changed_items(
         return Ok(items);
     }
     let guesses = moment.rows(slice, |kind, row| {
-        if let Some(planned) = moment
-            .item_of_row(kind, &row)
-            .and_then(|item| items.get_mut(&item))
-            .filter(|it| it.earlier.is_none())
-        {
+        let Some(planned) = moment.item_of_row(kind, &row).and_then(|item| items.get_mut(&item)) else {
+            return Ok(());
+        };
+        planned.is_older_than_window = true;
+        if planned.earlier.is_none() {
             planned.earlier_value = Value::of_row(kind, &row, moment.ages[usize::from(slice.shard)].moment);
             planned.is_of_type |= matches!(row, Row::Object { .. }) && is_wanted(kind.as_bytes());
             let earlier = match row {

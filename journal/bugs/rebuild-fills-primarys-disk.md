@@ -21,3 +21,5 @@ Each figure is the peak of one run of `rebuild_fills_primarys_disk.py`, in MiB o
 **Test.** `the_log_that_is_kept_for_a_snapshot_leaves_the_disk_room`, which fails without the fix.
 
 **Cost.** A rebuild during which more than that is written is outrun again, and starts anew until the writes slow down or `--snapshot-rate` is raised.
+
+An independent test of the fix saw a peak of 361 MiB at 8 MiB/s, with no failure.

@@ -500,8 +500,8 @@ fn a_bulk_load_whose_tables_would_fill_the_disk_is_abandoned_and_a_smaller_one_i
         fs::write(env.path("rows.csv"), String::from("id1,id2\n") + &String::from_iter(links)).unwrap();
         format!("import --bulk --links likes --inverse liked_by rows.csv --connect {}", env.address())
     };
-    // These tables are larger than the whole disk, however soon a flush has freed the log of the staging.
-    let refusal = env.run_failing(&import(2200));
+    // These tables need 125 MiB, which is less than the disk, but more than is free even once a flush has freed the staging's log.
+    let refusal = env.run_failing(&import(2050));
     assert!(
         refusal.contains("nothing was loaded") && refusal.contains("the load's tables need"),
         "{refusal}"

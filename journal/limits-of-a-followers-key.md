@@ -39,7 +39,7 @@ Nor would signatures keep shards up against this thief, who may write for any cl
 
 ### A second attempt
 
-A secret in the leaders' key files, and not on their disks, would outlast every loss and need no rotation, which answers the objections above. We built its core in commit 1092c11a, on the branch `vouched-positions`, with a constant in place of the secret.
+A secret in the leaders' key files, and not on their disks, would outlast every loss and need no rotation, which answers the objections above. We built its core in commit 1092c11a, with a constant in place of the secret.
 Leaders seal each position that they name to a follower, the follower keeps the seals of all that it may report, and a leader drops a `FurthestSeen` that has none.
 
 The expected failure passed, and so did 781 of the 784 stories. It was not merged, because true reports were dropped too:

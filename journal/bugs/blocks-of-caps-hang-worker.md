@@ -22,4 +22,4 @@ The second looked only at lists that the store had in memory, and the hang came 
 **Later.** A block of over 16 caps now has one of its lists looked at even if none recurs, and an isolated block's pieces count too. That is one more read for such a block, and only at the limit.
 `a_shard_with_thousands_of_undecided_caps_refuses_a_block_that_shortens_many_different_lists` shows it. A block whose sampled lists are short and whose others are long still passes.
 From format 14 on, the commits and the waiting blocks that one entry makes [are bounded](../bounded-blocks.md). One block's second stays: a block on one shard must take one step, and each of its 1,000 adds may delete 16 links. That is [a known issue](../../docs/known-issues.md).
-Each search for the list's end looks at every key of the batch, so we tried to keep those in order (the branch `caps-sorted-keys`, 86766e2c). On a list of 300,000 links, a block then took 0.17 to 0.25 s, against 0.19 to 0.35 s, in two runs each on shared cores. The rest is spread over the 16,000 deletes, so we left it out.
+Each search for the list's end looks at every key of the batch, so we tried to keep those in order (commit 86766e2c). On a list of 300,000 links, a block then took 0.17 to 0.25 s, against 0.19 to 0.35 s, in two runs each on shared cores. The rest is spread over the 16,000 deletes, so we left it out.

@@ -364,8 +364,7 @@ impl Router {
         let Some(write) = proposal.command.as_write() else { return false };
         let Some(replica) = self.store.replica(proposal.shard) else { return false };
         let is_full = |destination| replica.outbox_backlog(destination).count() > MAX_OUTBOX_BACKLOG;
-        if let Command::Pipelined(_, Pipelining { handling: Handling::Relayed { to, .. }, .. }) =
-            proposal.command
+        if let Some(Pipelining { handling: Handling::Relayed { to, .. }, .. }) = proposal.command.pipelining()
         {
             return is_full(to);
         }

@@ -76,6 +76,9 @@ impl Applier<'_> {
         match command {
             Command::Write(write) => self.write_or_park(write, None),
             Command::Pipelined(write, pipelining) => self.write_or_park(write, Some(pipelining)),
+            Command::Hurried(write, pipelining, waited) => {
+                self.having_waited(waited, |it| it.write_or_park(write, pipelining))
+            }
             Command::OutboxWrites { from, confirmed, first, writes } => {
                 self.receive_outbox_writes(from, confirmed, first, writes, None)
             }

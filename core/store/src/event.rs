@@ -84,7 +84,11 @@ impl Applied {
 impl CommandKind {
     pub(crate) fn of(command: &Command) -> CommandKind {
         match *command {
-            Command::Pipelined(_, Pipelining { handling: Handling::Relayed { .. }, .. }) => {
+            _ if matches!(
+                command.pipelining(),
+                Some(Pipelining { handling: Handling::Relayed { .. }, .. })
+            ) =>
+            {
                 CommandKind::Relayed
             }
             Command::Delivery { from, first, ref writes, ref lineage, .. } if !writes.is_empty() => {

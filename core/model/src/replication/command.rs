@@ -18,6 +18,7 @@ pub use super::outcome::{BareMove, Delivered, Outcome, Receipt, Refusal, Report,
 pub use super::replacement::Replacement;
 use crate::expiry::Expiry;
 use crate::format::Format;
+use crate::isolation::Step;
 use crate::pipeline::{Handling, Pipelining};
 use crate::purge::PurgeStep;
 use crate::{Millis, ShardId, TypeId, Version};
@@ -76,13 +77,16 @@ pub enum Command {
     /// block of one pair is unconfirmed. It is new in format 13.
     #[expect(missing_docs, reason = "the other fields are those of `TrimOutbox`")]
     TrimOutboxAt { to: ShardId, through: u64, version: Version },
+    /// [`Command::Write`] or [`Command::Pipelined`], if its deadline leaves it less than [`MAX_WAIT`](crate::isolation::MAX_WAIT) to
+    /// wait for locks. It counts as having waited for this long already. It is new in format 14.
+    Hurried(Write, Option<Pipelining>, Millis),
 }
 
 impl Command {
     /// The client's write, if the command is one.
     pub fn as_write(&self) -> Option<&Write> {
         match self {
-            Command::Write(write) | Command::Pipelined(write, _) => Some(write),
+            Command::Write(write) | Command::Pipelined(write, _) | Command::Hurried(write, ..) => Some(write),
             Command::Barrier
             | Command::OutboxWrites { .. }
             | Command::TrimOutbox { .. }
@@ -96,12 +100,24 @@ impl Command {
         }
     }
 
+    /// How the client's write keeps its place, if it must.
+    #[inline]
+    pub fn pipelining(&self) -> Option<Pipelining> {
+        match *self {
+            Command::Pipelined(_, pipelining) => Some(pipelining),
+            Command::Hurried(_, pipelining, _) => pipelining,
+            _ => None,
+        }
+    }
+
     /// What the command counts towards the limits of a log.
     #[inline(always)]
     pub fn cost(&self) -> Cost {
         let header = Cost::of_bytes(COMMAND_HEADER_BYTES);
         match self {
-            Command::Write(write) | Command::Pipelined(write, _) => write.operation.access().cost(),
+            Command::Write(write) | Command::Pipelined(write, _) | Command::Hurried(write, ..) => {
+                write.operation.access().cost()
+            }
             Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => {
                 writes.iter().map(OutboxWrite::cost).chain([header]).sum()
             }
@@ -122,12 +138,15 @@ impl Command {
     #[inline]
     pub fn format(&self) -> Format {
         let of_row = |row: &OutboxWrite| match (row.step(), row.inverse_of()) {
-            (_, Some(_)) => Format::BOUNDED,
+            (_, Some(_)) | (Some(Step::HurriedPrepare { .. }), _) => Format::BOUNDED,
             (Some(_), None) => Format::EXACT,
             (None, None) => Format::FIRST,
         };
         if let Command::Delivery { writes, .. } = self {
             return writes.iter().map(of_row).fold(Format::FIRST, Format::max);
+        }
+        if matches!(self, Command::Hurried(..)) {
+            return Format::BOUNDED;
         }
         if matches!(
             self,
@@ -150,6 +169,7 @@ impl Command {
             Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => !writes.is_empty(),
             Command::Write(_)
             | Command::Pipelined(..)
+            | Command::Hurried(..)
             | Command::PurgeSteps(_)
             | Command::Expire(_)
             | Command::ReserveTypes(_) => true,

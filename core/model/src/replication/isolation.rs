@@ -42,10 +42,10 @@ use crate::cluster::Topology;
 use crate::ledger::{Items, Needs};
 use crate::{Key, Millis, ShardId, Version};
 
-/// A client's write, or a block at its opener, is refused once it has waited this long for its turn. That leaves time to make one
-/// that has just got it.
+/// A client's write or block is refused once it has waited this long for its turn, on all of its shards together. Its follower
+/// [shortens](crate::command::Command::Hurried) that, if it would not leave the time to make one that has just got its turn.
 pub const MAX_WAIT: Millis = 2500;
-/// A shard asks the decider to cancel an attempt that has been there for this long.
+/// A shard asks the decider to cancel an attempt that has held its locks for this long.
 pub const PATIENCE: Millis = 3000;
 
 /// Names a command whose result comes in a later entry. It is a version of the command's shard, so no history uses it twice.
@@ -142,6 +142,8 @@ pub enum Step {
     Applied(Attempt, BlockReceipt),
     /// The next rows are the inverse writes of a block of one pair, and must be delivered together with this one. The sender has applied it at `version`.
     Pair { rows: usize, version: Version, items: Items },
+    /// `Prepare`, for a block that has used up some of its [`MAX_WAIT`]. It is new in format 14.
+    HurriedPrepare { attempt: Attempt, roles: Roles, share: Share, waited: Millis },
 }
 
 impl Attempt {
@@ -231,10 +233,24 @@ impl Share {
 }
 
 impl Step {
+    /// What the step asks to be locked.
+    pub fn piece(&self) -> Option<(&Roles, &Share)> {
+        match self {
+            Step::Prepare { roles, share, .. } | Step::HurriedPrepare { roles, share, .. } => {
+                Some((roles, share))
+            }
+            _ => None,
+        }
+    }
+
     /// Whether the step brings an undecided attempt nearer to its commit. An attempt that lacks any such step can only be aborted.
     pub fn leads_to_commit(&self) -> bool {
         match self {
-            Step::Prepare { .. } | Step::Vote { .. } | Step::Judge(_) | Step::Judgment(..) => true,
+            Step::Prepare { .. }
+            | Step::HurriedPrepare { .. }
+            | Step::Vote { .. }
+            | Step::Judge(_)
+            | Step::Judgment(..) => true,
             Step::Cancel { .. }
             | Step::Commit { .. }
             | Step::Abort(..)
@@ -249,7 +265,9 @@ impl Step {
         let of_roles =
             |roles: &Roles| Cost::of_write(3 * size_of_val(&roles.shards[..]) + of_items(&roles.items));
         match self {
-            Step::Prepare { roles, share, .. } => [of_roles(roles), share.cost()].into_iter().sum(),
+            Step::Prepare { roles, share, .. } | Step::HurriedPrepare { roles, share, .. } => {
+                [of_roles(roles), share.cost()].into_iter().sum()
+            }
             Step::Vote { roles, .. } | Step::Cancel { roles, .. } => of_roles(roles),
             Step::Applied(_, receipt) => {
                 Cost::of_write(receipt.replies.len() * size_of::<(WriteIndex, u64, Version)>())

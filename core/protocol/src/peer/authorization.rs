@@ -104,12 +104,12 @@ fn authorize_proposal(
     match &proposal.command {
         // The outcome goes to the origin, which would mistake it for that of its own request.
         _ if proposal.origin != from => Err(Forbidden::LeadersOnly),
-        Command::Write(write) | Command::Pipelined(write, _)
+        Command::Write(write) | Command::Pipelined(write, _) | Command::Hurried(write, ..)
             if write.operation.access().needs_admin() && !is_admin() =>
         {
             Err(Forbidden::NeedsAdmin)
         }
-        Command::Write(_) | Command::Pipelined(..) | Command::Barrier => Ok(()),
+        Command::Write(_) | Command::Pipelined(..) | Command::Hurried(..) | Command::Barrier => Ok(()),
         Command::OutboxWrites { .. }
         | Command::Delivery { .. }
         | Command::TrimOutbox { .. }

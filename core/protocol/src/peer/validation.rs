@@ -6,7 +6,7 @@
 use liana_model::block::{self, Block, BlockWrite};
 use liana_model::catalog::LinkType;
 use liana_model::cluster::Topology;
-use liana_model::command::{AdminCommand, Command, LinkEdit, ObjectEdit, Operation};
+use liana_model::command::{AdminCommand, LinkEdit, ObjectEdit, Operation, Write};
 use liana_model::list::Link;
 use liana_model::once::Placement;
 use liana_model::query::{MAX_IDS_ASKED, Query};
@@ -61,14 +61,12 @@ fn are_valid_queries(queries: &[Query]) -> bool {
 }
 
 fn is_valid_proposal(proposal: &Proposal, topology: &Topology) -> bool {
-    match &proposal.command {
-        Command::Write(write) => is_valid_operation(&write.operation, topology),
-        Command::Pipelined(write, pipelining) => {
-            is_valid_operation(&write.operation, topology)
-                && pipelining.handling.fits(&write.operation, proposal.shard, topology)
-        }
-        _ => true,
-    }
+    let Some(Write { operation, .. }) = proposal.command.as_write() else { return true };
+    is_valid_operation(operation, topology)
+        && proposal
+            .command
+            .pipelining()
+            .is_none_or(|it| it.handling.fits(operation, proposal.shard, topology))
 }
 
 #[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]

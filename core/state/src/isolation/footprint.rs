@@ -149,7 +149,7 @@ impl StateMachine {
     #[inline]
     pub fn lock_memory_for(&self, command: &Command, topology: &Topology, engine: &dyn Engine) -> usize {
         let of_row = |row: &OutboxWrite| {
-            let Some(Step::Prepare { roles, share, .. }) = row.step() else { return 0 };
+            let Some((roles, share)) = row.step().and_then(Step::piece) else { return 0 };
             let writes = if let Share::Writes(writes) = share { &writes[..] } else { &[] };
             let merged = self.merged_bytes(writes.iter().map(|(_, write)| write), topology, engine);
             Footprint::of_piece(roles, share).memory + merged
@@ -158,8 +158,7 @@ impl StateMachine {
             return writes.iter().map(of_row).sum();
         }
         let Some(write) = command.as_write() else { return 0 };
-        let pipelining =
-            if let Command::Pipelined(_, pipelining) = command { Some(*pipelining) } else { None };
+        let pipelining = command.pipelining();
         if let Some(block) = write.operation.block()
             && (pipelining.is_some_and(|it| it.handling == Handling::InLine)
                 || write.operation.takes_locks(topology))

@@ -54,6 +54,9 @@ impl Applier<'_> {
         }
         match step {
             Step::Prepare { attempt, roles, share } => self.prepare(from, attempt, roles, share),
+            Step::HurriedPrepare { attempt, roles, share, waited } => {
+                self.having_waited(waited, |it| it.prepare(from, attempt, roles, share))
+            }
             Step::Vote { attempt, roles, verdict, locked_at } => {
                 self.count_vote((from, locked_at), attempt, roles, verdict)?
             }

@@ -6,7 +6,7 @@ use liana_engine::Result;
 use liana_model::block::{Block, BlockReceipt, BlockWrite, digest_at_delegate};
 use liana_model::command::{Digest, LinkEdit, Operation, Outcome, Refusal, Write};
 use liana_model::format::Format;
-use liana_model::isolation::{Attempt, MAX_WAIT, Share, Step, Ticket, Verdict};
+use liana_model::isolation::{Attempt, MAX_WAIT, Share, Ticket, Verdict};
 use liana_model::once::strong_digest;
 
 use super::lock_table::PieceId;
@@ -58,7 +58,7 @@ impl Applier<'_> {
             return Ok(Outcome::Refused(Refusal::Overloaded).into());
         }
         self.date_links(&mut block);
-        let (ticket, since) = (self.next_version(), self.lock_clock());
+        let (ticket, since) = (self.next_version(), self.start_of_wait());
         let attempt =
             Attempt { opened_us: self.time_of_opening(way), opener: self.prefix.shard, ticket, number: 0 };
         let shards = block.shards(self.topology).len();
@@ -148,14 +148,10 @@ impl Applier<'_> {
     }
 
     pub(super) fn prepare_other_shards(&mut self, id: PieceId) {
-        let (attempt, roles) = (id.attempt, self.isolation.pieces[&id].roles.clone());
-        let block = self.isolation.opened.get(&attempt.ticket).and_then(|opened| opened.block.clone());
+        let block = self.isolation.opened.get(&id.attempt.ticket).and_then(|opened| opened.block.clone());
         for (to, writes) in block.unwrap_or_default().into_parts(self.topology) {
             if to != self.prefix.shard {
-                self.send_step(
-                    to,
-                    Step::Prepare { attempt, roles: roles.clone(), share: Share::Writes(writes) },
-                );
+                self.send_piece(to, id, Share::Writes(writes));
             }
         }
     }

@@ -119,6 +119,7 @@ impl Applier<'_> {
         if self.isolation.locks.keeps_waiting(Claimant::Parked(ticket)) {
             return Ok(());
         }
+        let waited = self.waited_since(self.isolation.parked[&ticket].since);
         let work = self.isolation.remove_parked(ticket).expect("the work has just been read");
         let is_relayed =
             matches!(work, Work::Command(_, Some(Pipelining { handling: Handling::Relayed { .. }, .. })));
@@ -133,7 +134,9 @@ impl Applier<'_> {
             Work::Command(write, _) if self.is_write_refused_by_load(&write) => {
                 Outcome::Refused(Refusal::Loading).into()
             }
-            Work::Command(write, pipelining) => self.execute_write(write, pipelining)?,
+            Work::Command(write, pipelining) => {
+                self.having_waited(waited, |it| it.execute_write(write, pipelining))?
+            }
             Work::Relayed(write) => only_result(self.apply_relayed(write)?),
             Work::Part { part, origin, cut } => {
                 let mut late = Vec::new();
@@ -170,7 +173,7 @@ impl Applier<'_> {
 
     fn park(&mut self, work: Work) -> Ticket {
         let ticket = self.next_version();
-        let parked = Parked { work, since: self.lock_clock() };
+        let parked = Parked { work, since: self.start_of_wait() };
         self.isolation.add_parked(ticket, parked, self.no_locks());
         ticket
     }

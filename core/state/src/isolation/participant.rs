@@ -31,7 +31,11 @@ impl Applier<'_> {
         }
         let locks = self.no_locks().and_share(&share);
         if self.isolation.has_room_for_piece(&locks) {
-            self.isolation.add_piece(id, Piece { roles, share, since: self.lock_clock(), hold: None }, locks);
+            self.isolation.add_piece(
+                id,
+                Piece { roles, share, since: self.start_of_wait(), hold: None },
+                locks,
+            );
         } else {
             self.send_step(roles.decider, Step::Cancel { attempt, roles, has_voted: false });
         }
@@ -92,6 +96,9 @@ impl Applier<'_> {
             self.prepare_other_shards(id);
         }
         self.prepare_inverses(id, inverse_shards, sides);
+        if self.applied.format >= Format::BOUNDED {
+            self.isolation.pieces.edit(id).expect("the piece has its locks").since = self.lock_clock();
+        }
         self.vote_if_ready(id)
     }
 
@@ -153,11 +160,19 @@ impl Applier<'_> {
             let share = Share::Inverses(
                 sides.extract_if(.., |(shard, _)| *shard == to).map(|(_, sides)| sides).collect(),
             );
-            self.send_step(
-                to,
-                Step::Prepare { attempt: id.attempt, roles: self.isolation.pieces[&id].roles.clone(), share },
-            );
+            self.send_piece(to, id, share);
         }
+    }
+
+    /// Asks for the locks of a piece that follows from this shard's piece `own`.
+    pub(super) fn send_piece(&mut self, to: ShardId, own: PieceId, share: Share) {
+        let Piece { roles, since, .. } = &self.isolation.pieces[&own];
+        let (attempt, roles) = (own.attempt, roles.clone());
+        let step = match self.waited_since(*since) {
+            0 => Step::Prepare { attempt, roles, share },
+            waited => Step::HurriedPrepare { attempt, roles, share, waited },
+        };
+        self.send_step(to, step);
     }
 
     pub(super) fn send_delayed_votes(&mut self) -> Result<()> {

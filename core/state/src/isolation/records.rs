@@ -39,6 +39,8 @@ pub struct Isolation {
     pub(super) put_off: Table<b'u', (), ()>,
     /// What the entry's steps, or its queue, have taken so far.
     pub(super) work: usize,
+    /// How much of its time to wait for locks the command that is being executed has used up.
+    pub(super) waited: Millis,
     pub(super) locks: LockTable,
     /// The opened blocks that have a `ONCE` key.
     pub(super) tickets: Map<Digest, Ticket>,
@@ -58,7 +60,7 @@ pub(crate) struct Piece {
     pub roles: Roles,
     /// Once the conditions have held, each merge is an update.
     pub share: Share,
-    /// When the piece came. For the opener's own, it is when the block did.
+    /// When its block began to wait. From format 14 on, for a holder, it is when it got its locks.
     pub since: Millis,
     pub hold: Option<Hold>,
 }
@@ -91,7 +93,7 @@ pub(crate) enum Vote {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Parked {
     pub work: Work,
-    /// When it came.
+    /// When it began to wait.
     pub since: Millis,
 }
 
@@ -132,7 +134,7 @@ pub(crate) struct Opened {
     /// The latest attempt.
     pub attempt: Attempt,
     pub once: Option<Digest>,
-    /// When the block came.
+    /// When the block began to wait.
     pub since: Millis,
     /// `None` once the block is known to be committed.
     pub block: Option<Block>,

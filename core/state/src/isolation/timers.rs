@@ -1,12 +1,16 @@
 //! Ends every wait, by the [lock clock](super::clock). The primary of a shard that has records proposes an entry at each heartbeat.
 //!
+//! A write or a block has [`MAX_WAIT`] in all. It brings what it has used of that to each shard, and its records there are dated back by
+//! as much. So it is refused wherever it waits when its time is up, and a block that waits for nothing is left to finish.
+//!
 //! Only a lock can outlast these timers, and only while its decider cannot be reached.
 
 use liana_model::Millis;
 use liana_model::command::{Outcome, Refusal};
+use liana_model::format::Format;
 use liana_model::isolation::{MAX_WAIT, PATIENCE, Step, Verdict};
 
-use super::lock_table::PieceId;
+use super::lock_table::{Claimant, PieceId};
 use super::records::{Piece, Way};
 use super::unconfirmed::is_unconfirmed;
 use crate::applier::Applier;
@@ -18,6 +22,24 @@ const PERIOD: Millis = 100;
 const REPLY_EXPIRY: Millis = 10_000;
 
 impl Applier<'_> {
+    /// Executes a command that has used up this much of its [`MAX_WAIT`].
+    pub fn having_waited<T>(&mut self, waited: Millis, execute: impl FnOnce(&mut Self) -> T) -> T {
+        self.isolation.waited = waited;
+        let result = execute(self);
+        self.isolation.waited = 0;
+        result
+    }
+
+    /// When the command that is being executed began to wait.
+    pub(super) fn start_of_wait(&self) -> Millis {
+        self.lock_clock().saturating_sub(self.isolation.waited.min(MAX_WAIT))
+    }
+
+    /// What a wait has used up. In format 13, each wait has the whole time.
+    pub(super) fn waited_since(&self, since: Millis) -> Millis {
+        if self.applied.format >= Format::BOUNDED { self.lock_clock().saturating_sub(since) } else { 0 }
+    }
+
     pub(super) fn run_timers(&mut self, before: Millis) {
         let now = self.lock_clock();
         if now / PERIOD == before / PERIOD {
@@ -34,10 +56,14 @@ impl Applier<'_> {
             self.isolation.remove_parked(ticket);
             self.answer_ticket(ticket, Outcome::Refused(Refusal::Locked));
         }
+        // A piece may come with no time left, and then still gets the locks that are free.
+        let must_wait = |id: PieceId| {
+            self.applied.format < Format::BOUNDED || self.isolation.locks.keeps_waiting(Claimant::Waiting(id))
+        };
         for id in self
             .isolation
             .pieces
-            .keys_where(|_, piece| piece.hold.is_none() && is_older(piece.since, MAX_WAIT))
+            .keys_where(|&id, piece| piece.hold.is_none() && is_older(piece.since, MAX_WAIT) && must_wait(id))
         {
             self.give_up_waiting(id);
         }

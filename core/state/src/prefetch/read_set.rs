@@ -74,8 +74,10 @@ impl StateMachine {
         let mut digests = vec![None; commands.len()];
         for (command, digest) in commands.iter().zip(&mut digests) {
             match command {
-                Command::Write(write) => *digest = set.add_write(write),
-                Command::Pipelined(write, pipelining) => *digest = set.add_pipelined(write, *pipelining),
+                Command::Write(write) | Command::Hurried(write, None, _) => *digest = set.add_write(write),
+                Command::Pipelined(write, pipelining) | Command::Hurried(write, Some(pipelining), _) => {
+                    *digest = set.add_pipelined(write, *pipelining)
+                }
                 Command::OutboxWrites { from, writes, .. } | Command::Delivery { from, writes, .. } => {
                     set.lookups.push(Lookup::Row(prefix.outbox_cursor(*from)));
                     writes.iter().for_each(|write| set.add_outbox_write(write));
@@ -174,7 +176,7 @@ impl ReadSet<'_> {
     /// A vote or a judgment may be the one that commits its block.
     fn add_step(&mut self, step: &Step) {
         match step {
-            Step::Prepare { share, .. } => self.add_share(share),
+            Step::Prepare { share, .. } | Step::HurriedPrepare { share, .. } => self.add_share(share),
             Step::Vote { attempt, .. }
             | Step::Judge(attempt)
             | Step::Judgment(attempt, _)

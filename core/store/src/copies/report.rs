@@ -86,7 +86,11 @@ fn count_changes(rows: &ReadableRows, state: &StateMachine, tail: &[LogEntry]) -
 /// A shard that has gone back to old disks may be probed by the other shards that have restarted with it.
 fn may_change_graph(command: &Command) -> bool {
     match command {
-        Command::Write(_) | Command::Pipelined(..) | Command::PurgeSteps(_) | Command::Expire(_) => true,
+        Command::Write(_)
+        | Command::Pipelined(..)
+        | Command::Hurried(..)
+        | Command::PurgeSteps(_)
+        | Command::Expire(_) => true,
         Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => !writes.is_empty(),
         Command::Barrier
         | Command::TrimOutbox { .. }

@@ -163,6 +163,9 @@ fn proposal(random: &mut SmallRng, write: Write, origin: NodeId, harness: &Harne
         _ => (own, None),
     };
     let command = match handling {
+        _ if random.random_ratio(1, 8) => {
+            Command::Hurried(write, handling.map(|handling| Pipelining { run, handling }), number(random))
+        }
         Some(handling) => Command::Pipelined(write, Pipelining { run, handling }),
         None => Command::Write(write),
     };

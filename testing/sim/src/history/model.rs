@@ -143,6 +143,12 @@ impl Model {
         let mut cost = 0;
         let mark_bytes = max_mark_bytes(&entry.commands, entry.format);
         for command in entry.commands {
+            // The model has no locks, so nothing waits.
+            let command = match command {
+                Command::Hurried(write, None, _) => Command::Write(write),
+                Command::Hurried(write, Some(pipelining), _) => Command::Pipelined(write, pipelining),
+                command => command,
+            };
             if self.is_refused_by_load(shard, &command) {
                 continue;
             }
@@ -180,7 +186,11 @@ impl Model {
                 Command::TrimOutbox { to, through } | Command::TrimOutboxAt { to, through, .. } => {
                     self.outboxes.entry((shard, to)).or_default().trim(through)
                 }
-                Command::Write(_) | Command::Barrier | Command::HighestType | Command::ExpiredUpTo(_) => {}
+                Command::Write(_)
+                | Command::Hurried(..)
+                | Command::Barrier
+                | Command::HighestType
+                | Command::ExpiredUpTo(_) => {}
             }
         }
         // Each has the mark of its purge, between two changes of the cause.

@@ -34,6 +34,7 @@ mod hedging;
 mod hot_lists;
 mod idle;
 mod isolated_commits;
+mod isolated_contention;
 mod isolated_fixtures;
 mod isolated_locks;
 mod isolation_check;

@@ -1,6 +1,7 @@
 //! Isolated blocks, and the writes that meet their locks.
 
 mod commit;
+mod deadlines;
 mod ledgers;
 mod limits;
 pub(super) mod network;

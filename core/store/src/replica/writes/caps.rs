@@ -35,9 +35,9 @@ impl Replica {
             }
             _ => None,
         };
-        let of_row = |row: &OutboxWrite| match (&row.payload, row.step()) {
+        let of_row = |row: &OutboxWrite| match (&row.payload, row.step().and_then(Step::piece)) {
             (OutboxPayload::BlockPart(BlockPart { writes, .. }), _)
-            | (_, Some(Step::Prepare { share: Share::Writes(writes), .. })) => {
+            | (_, Some((_, Share::Writes(writes)))) => {
                 writes.iter().filter_map(|(_, write)| cap(write)).collect()
             }
             _ => Vec::new(),

@@ -31,7 +31,7 @@ impl Replica {
         if budget.admits_pieces(bytes, account, replicas) {
             return Ok(bytes);
         }
-        for row in writes.iter_mut().filter(|row| matches!(row.step(), Some(Step::Prepare { .. }))) {
+        for row in writes.iter_mut().filter(|row| row.step().and_then(Step::piece).is_some()) {
             *row = OutboxWrite::empty(row.first_number);
         }
         Ok(0)

@@ -33,7 +33,9 @@ pub fn line(write: UnappliedWrite) -> Option<Value> {
 
 fn of_command(command: Command) -> Vec<Value> {
     match command {
-        Command::Write(write) | Command::Pipelined(write, _) => of_operation(write.operation),
+        Command::Write(write) | Command::Pipelined(write, _) | Command::Hurried(write, ..) => {
+            of_operation(write.operation)
+        }
         Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => {
             writes.into_iter().flat_map(of_row).collect()
         }
@@ -72,11 +74,13 @@ fn of_row(row: OutboxWrite) -> Vec<Value> {
         OutboxPayload::Relayed(write) => of_operation(write.operation),
         // Only the block's decider knew whether these were to be made.
         OutboxPayload::Step(step) => match *step {
-            Step::Prepare { share: Share::Writes(writes), .. } => {
+            Step::Prepare { share: Share::Writes(writes), .. }
+            | Step::HurriedPrepare { share: Share::Writes(writes), .. } => {
                 let writes = writes.iter().flat_map(|(_, write)| of_operation(write.to_operation()));
                 writes.map(|write| with(write, "is_prepared", Some(true))).collect()
             }
             Step::Prepare { share: Share::Inverses(_), .. }
+            | Step::HurriedPrepare { share: Share::Inverses(_), .. }
             | Step::Vote { .. }
             | Step::Judge(_)
             | Step::Judgment(..)

@@ -48,10 +48,12 @@ A lock took about 600 bytes, most of it a B-tree for its one claimant. It now ta
 - **A block counts for what it will grow to.** We first counted merges and retypes by their commands, and the same test took a leader to 950 MiB with merges. A merge now counts as its object's size, if that is in memory, and otherwise as a megabyte. A retype with an inverse counts as 128 KiB.
 - **A delivery is never refused,** since its later rows may be the commits that free the memory. At twice the budget, a primary logs it without its `Prepare`s, and those attempts time out.
 
+## Writes that cannot be refused
+
+A committed plain block's write that meets a lock [waits on disk](bugs/plain-blocks-pile-up-behind-lock.md) once its item's queue is long.
+
 ## What is not bounded
 
-- A committed plain block's write that meets a lock is still kept in memory, which is [a known issue](../docs/known-issues.md). To stop its delivery would stop every other write from that shard, and could deadlock: three full shards could each hold up the vote that frees the next.
-  To keep such writes on disk needs an index of their locks on disk, since later writes must wait behind them. We built neither.
 - A piece that has to wait for its locks is not charged for its merges meanwhile. Many that wait on different shards, and are freed together, can pass the budget.
 - A replica applies what other nodes' primaries have admitted. The budget counts that, but cannot refuse it.
 - A recovery applies the end of its log in one batch, which does not spill.

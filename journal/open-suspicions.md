@@ -12,7 +12,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - After a recovery, `liana status` once listed an unfinished purge with 400 links left. Nobody checked whether it went on.
 - A leader still has [one network thread](leader-rounds.md#the-network-thread), which by our estimate fills when about 14 cores are busy.
 - By reading, a step of a follower's clock can still [refuse a held write that is rerouted](bugs/clock-step-expires-held-write.md).
-- `liana-sim --isolation --seeds 8134` has an atomic read refused with no fault, at bda735c4. It was not traced.
+- `liana-sim --isolation --seeds 8134` has an atomic read refused with no fault, at bda735c4. It was not traced. In a like failure of seed 234, the read had been sent during the faults, and the check counted it by when it ended.
 - A bootstrap that came 0.1 s after a follower's start once overlooked the history in its saved cache.
 - Leaders that a recovery gave up can [stop the recovered side](bugs/leftovers-stop-recovered-cluster.md) if the catalog was not recovered, and once made its shards lost.
 - While rebooted voters wait for a paused leader or a dead follower, [cached reads are refused](bugs/cached-reads-refused-while-voters-await-dead-leader.md) for up to 20 s.

@@ -23,6 +23,7 @@ use crate::outage::Outage;
 use crate::shared::{PartitionLayout, PartitionView, RouteStatus, Shared, Usage};
 use crate::subscriptions::ActiveShards;
 use crate::timeouts::{HEDGE_AFTER, INACTIVE_HEARTBEAT_EVERY, TICK, WARM_START_FOR};
+use crate::writes::CrowdedCommit;
 
 /// Once this many bytes have been answered in one iteration, further large reads wait for the next tick.
 const ANSWER_BYTES_PER_ITERATION: usize = 16 << 20;
@@ -64,6 +65,7 @@ pub struct PartitionContext {
     /// The items that have been recorded as written in this iteration.
     pub just_written: Vec<Key>,
     pub admission: Admission,
+    pub crowded_commit: CrowdedCommit,
     /// Outgoing answers for sessions.
     pub answers: Vec<Answer>,
     /// The size of the replies to reads in this iteration.
@@ -111,6 +113,7 @@ impl PartitionContext {
             fallbacks: Fallbacks::new(topology.shards().len(), shared.partitions()),
             just_written: Vec::new(),
             admission: Admission::new(shared.settings.window_bytes, shared.partitions()),
+            crowded_commit: CrowdedCommit::default(),
             answers: Vec::new(),
             answer_bytes: 0,
             hit_counts: HitCounts::default(),

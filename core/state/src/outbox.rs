@@ -253,7 +253,7 @@ impl Applier<'_> {
             self.record_if_bare(inverse, lineage, cursor);
         }
         match payload {
-            OutboxPayload::PurgeDelete(delete) if self.parks_purge_delete(delete) => {}
+            OutboxPayload::PurgeDelete(delete) if self.parks_purge_delete(delete)? => {}
             OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(delete)?,
             OutboxPayload::Inverse(inverse) => {
                 cursor.source_version = cursor.source_version.max(inverse.source_version);
@@ -300,7 +300,7 @@ impl Applier<'_> {
         mut part: BlockPart,
         late: Option<&mut Vec<LateWrite>>,
     ) -> Result<PendingBlock> {
-        let parked = self.park_locked_writes(&mut part, late.is_some());
+        let parked = self.park_locked_writes(&mut part, late.is_some())?;
         let mut pending = match late {
             Some(late) => self.apply_late_part(part, late)?,
             None => self.apply_block_part(part)?,

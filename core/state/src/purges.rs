@@ -156,7 +156,7 @@ impl Applier<'_> {
         }
         let (ordering_shard, inverse_shard) = self.topology.shards_for_link(id1, kind, id2);
         if ordering_shard == self.prefix.shard {
-            if self.parks_purge_delete(PurgeDelete { id1, kind, id2, newest_version: purge }) {
+            if self.parks_purge_delete(PurgeDelete { id1, kind, id2, newest_version: purge })? {
                 return Ok(true);
             }
             self.delete_both_sides(link, inverse_shard)?;

@@ -144,6 +144,8 @@ pub enum Step {
     Pair { rows: usize, version: Version, items: Items },
     /// `Prepare`, for a block that has used up some of its [`MAX_WAIT`]. It is new in format 14.
     HurriedPrepare { attempt: Attempt, roles: Roles, share: Share, waited: Millis },
+    /// The attempt keeps an object from expiring, so any of its pieces that waits for a lock must give up. It is new in format 14.
+    StopWaiting(Attempt),
 }
 
 impl Attempt {
@@ -255,6 +257,7 @@ impl Step {
             | Step::Commit { .. }
             | Step::Abort(..)
             | Step::Applied(..)
+            | Step::StopWaiting(_)
             | Step::Pair { .. } => false,
         }
     }
@@ -274,7 +277,7 @@ impl Step {
             }
             Step::Commit { needs, .. } => Cost::of_write(size_of_val(&needs[..])),
             Step::Pair { items, .. } => Cost::of_write(of_items(items)),
-            Step::Judge(_) | Step::Judgment(..) | Step::Abort(..) => Cost::of_write(0),
+            Step::Judge(_) | Step::Judgment(..) | Step::Abort(..) | Step::StopWaiting(_) => Cost::of_write(0),
         }
     }
 }

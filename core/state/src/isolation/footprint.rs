@@ -25,6 +25,8 @@ use crate::StateMachine;
 const RECORD_BYTES: usize = 768;
 /// The memory of a write or of a link's side, apart from its data. Most of it is that of its locks.
 const WRITE_BYTES: usize = 640;
+/// The weight of a parked write, apart from its data.
+const WRITE_WEIGHT: usize = 1024;
 /// A block's retypes count for no more than this. It is enough to keep a node from opening two such blocks, and leaves room for the pieces
 /// of one.
 const MAX_MOVED_BYTES: usize = 16 << 20;
@@ -115,6 +117,12 @@ impl Opened {
 }
 
 impl Work {
+    /// What a plain block's write counts towards the [room](super::overflow) in memory. It is frozen with the formats.
+    pub(super) fn weight(&self) -> usize {
+        let Work::Part { part, .. } = self else { return 0 };
+        part.writes.iter().map(|(_, write)| WRITE_WEIGHT + write.access().cost.bytes).sum()
+    }
+
     pub(super) fn footprint(&self) -> Footprint {
         match self {
             Work::Command(write, _) | Work::Relayed(write) => Footprint::of_parked(write),
@@ -205,6 +213,8 @@ impl StateMachine {
 
     /// Whether the next entry may write much data. A step of a few bytes, or a timer, can set off all that the records hold.
     pub fn next_is_large(&self) -> bool {
-        self.lookahead.next_is_large() || self.isolation.footprint.output > LARGE_BYTES
+        self.lookahead.next_is_large()
+            || self.isolation.footprint.output > LARGE_BYTES
+            || !self.isolation.overflow.is_empty()
     }
 }

@@ -69,6 +69,10 @@ impl Claimant {
         ordered_by: 0,
     });
 
+    pub fn ticket(self) -> Option<Ticket> {
+        if let Claimant::Parked(ticket) = self { Some(ticket) } else { None }
+    }
+
     fn is_waiter(self) -> bool {
         self >= Claimant::FIRST_WAITER
     }
@@ -212,9 +216,13 @@ impl LockTable {
         self.candidates.extend(self.claims.range(Claimant::FIRST_WAITER..).map(|(&waiter, _)| waiter));
     }
 
+    pub fn locks_of(&self, claimant: Claimant) -> &[Lock] {
+        &self.claims[&claimant]
+    }
+
     /// Whether a waiter must go on waiting.
     pub fn keeps_waiting(&self, waiter: Claimant) -> bool {
-        self.is_in_way(waiter, &self.claims[&waiter])
+        self.is_in_way(waiter, self.locks_of(waiter))
     }
 
     /// Whether anything keeps a claimant of that rank from these locks.
@@ -279,13 +287,14 @@ impl LockTable {
 
     /// An attempt passes the writes that were parked after it got a lock here, since they may be waiting for it. If it passed the earlier
     /// ones too, the retries of two wounded blocks could take turns to keep one waiting, and with it the block that wounds them.
-    fn first_passed(&self, attempt: Attempt) -> Claimant {
+    pub fn first_passed(&self, attempt: Attempt) -> Claimant {
         fail::fail_point!("isolation-holder-waits-for-parked-write", |_| Claimant::NEWCOMER);
         let first_grant = self.granted_at.range(PieceId::all_of(attempt)).map(|(_, &version)| version).min();
         first_grant.map_or(Claimant::NEWCOMER, |version| Claimant::Parked(version.saturating_add(1)))
     }
 
-    fn rivals(
+    /// Those of these ranks who claim a rival of the lock.
+    pub fn rivals(
         &self,
         (resource, mode): Lock,
         ranks: impl std::ops::RangeBounds<Claimant> + Clone,

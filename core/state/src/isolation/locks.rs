@@ -10,11 +10,12 @@ use liana_model::command::{AdminCommand, LinkEdit, Operation};
 use liana_model::isolation::Share;
 use liana_model::purge::{PurgeDelete, PurgeTarget};
 use liana_model::{Id, Key, ShardId};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::applier::Applier;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Resource {
     /// An object, or a list as a whole.
     Item(Key),
@@ -30,7 +31,7 @@ pub enum Resource {
     ParkedParts,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Mode {
     Exclusive,
     Shared,

@@ -2,7 +2,7 @@
 //!
 //! - [`locks`]: what each write must lock. [`lock_table`] says who waits for whom.
 //! - [`records`]: all that is stored, and what a recovery does to it. [`footprint`] says what it takes.
-//! - [`parking`]: the writes of no such block that meet a lock.
+//! - [`parking`]: the writes of no such block that meet a lock. [`overflow`] keeps on disk those that have no room.
 //! - [`opener`], [`participant`], [`decider`], [`commit`]: the roles. [`sides`] works out a piece's inverses.
 //! - [`limits`]: judges a `LIMIT` on a list with an inverse. [`unconfirmed`] finds the inverses that it must wait for.
 //! - [`ledger`]: what `ATOMIC` reads must know of all this.
@@ -23,8 +23,9 @@ mod footprint;
 mod ledger;
 mod limits;
 pub(crate) mod lock_table;
-mod locks;
+pub(crate) mod locks;
 mod opener;
+pub(crate) mod overflow;
 mod pacing;
 mod parking;
 mod participant;
@@ -66,6 +67,7 @@ impl Applier<'_> {
             }
             Step::Judgment(attempt, verdict) => self.count_judgment(attempt, verdict)?,
             Step::Cancel { attempt, roles, has_voted } => self.cancel(from, attempt, roles, has_voted),
+            Step::StopWaiting(attempt) => self.stop_waiting(attempt),
             Step::Commit { attempt, cut, needs, version: _ } => {
                 self.commit_here(attempt, cut, needs, late)?
             }
@@ -122,6 +124,7 @@ impl Applier<'_> {
                 Some(Claimant::Parked(ticket)) => self.metered(|it| it.resume_if_free(ticket))?,
                 Some(Claimant::Waiting(piece)) => self.metered(|it| it.grant_if_free(piece))?,
                 Some(Claimant::Holding(_)) => unreachable!("a holder waits for nothing"),
+                None if self.take_from_overflow()? => {}
                 None => return Ok(()),
             }
         }

@@ -6,13 +6,14 @@
 use liana_engine::Result;
 use liana_model::block::{BlockPart, WriteIndex};
 use liana_model::command::{Outcome, Refusal, Write};
+use liana_model::format::Format;
 use liana_model::isolation::Ticket;
 use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::purge::{PurgeDelete, PurgeTarget};
 use liana_model::{Id, Key};
 
 use super::lock_table::Claimant;
-use super::locks::{Locks, Resource};
+use super::locks::{Lock, Locks, Resource};
 use super::records::{Parked, Work, locks_of_command};
 use crate::applier::Applier;
 use crate::entry::{CommandResult, PendingBlock, Resumed};
@@ -26,7 +27,7 @@ impl Applier<'_> {
     pub fn write_or_park(&mut self, write: Write, pipelining: Option<Pipelining>) -> Result<CommandResult> {
         if self.isolation.has_locks() {
             let locks = locks_of_command(&write, pipelining, self.no_locks());
-            if self.meets_lock(&locks) {
+            if self.meets_lock(&locks)? {
                 return Ok(self.park_or_refuse(Work::Command(write, pipelining)));
             }
         }
@@ -37,7 +38,7 @@ impl Applier<'_> {
     pub fn apply_or_park_relayed(&mut self, write: Write) -> Result<PendingBlock> {
         if self.isolation.has_locks() {
             let locks = self.no_locks().and_operation(&write.operation);
-            if self.meets_lock(&locks) {
+            if self.meets_lock(&locks)? {
                 let is_block = write.operation.block().is_some();
                 let result = if is_block { refusal() } else { self.park_or_refuse(Work::Relayed(write)) };
                 return Ok(PendingBlock { writes: vec![(0, result)], ..PendingBlock::default() });
@@ -53,29 +54,31 @@ impl Applier<'_> {
         &mut self,
         part: &mut BlockPart,
         is_late: bool,
-    ) -> Vec<(WriteIndex, CommandResult)> {
+    ) -> Result<Vec<(WriteIndex, CommandResult)>> {
         let mut parked = Vec::new();
         if !self.isolation.has_locks() {
-            return parked;
+            return Ok(parked);
         }
-        fail::fail_point!("isolation-part-ignores-locks", |_| Vec::new());
+        fail::fail_point!("isolation-part-ignores-locks", |_| Ok(Vec::new()));
         let writes = std::mem::take(&mut part.writes);
         let may_be_whole = (0..).zip(&writes).all(|(place, &(index, _))| place == index);
         for group in writes.chunks(if may_be_whole { writes.len().max(1) } else { 1 }) {
-            if !group.iter().any(|(_, write)| self.meets_lock(&self.no_locks().and_write(write))) {
+            if !self
+                .meets_lock(&group.iter().fold(self.no_locks(), |locks, (_, write)| locks.and_write(write)))?
+            {
                 part.writes.extend_from_slice(group);
                 continue;
             }
             let cut = self.cut_number().saturating_sub(is_late.into());
             let part = BlockPart { writes: group.to_vec(), ..*part };
-            let first = self.park(Work::Part { part, origin: self.origin(), cut });
+            let first = self.park_part(Work::Part { part, origin: self.origin(), cut }, cut)?;
             // The further writes get the tickets that follow, which nothing else may have.
             (1..group.len()).for_each(|_| _ = self.next_version());
             parked.extend(
                 group.iter().zip(first..).map(|(it, ticket)| (it.0, CommandResult::Deferred(ticket))),
             );
         }
-        parked
+        Ok(parked)
     }
 
     /// Parks the object's expiry if a block holds it or one of its lists, and returns whether it did.
@@ -91,14 +94,14 @@ impl Applier<'_> {
     }
 
     /// Returns whether the delete meets a lock. It is then parked, or else left to the purge's next pass.
-    pub fn parks_purge_delete(&mut self, delete: PurgeDelete) -> bool {
-        fail::fail_point!("isolation-purge-deletes-locked-link", |_| false);
+    pub fn parks_purge_delete(&mut self, delete: PurgeDelete) -> Result<bool> {
+        fail::fail_point!("isolation-purge-deletes-locked-link", |_| Ok(false));
         let must_wait =
-            self.isolation.has_locks() && self.meets_lock(&self.no_locks().and_purge_delete(delete));
+            self.isolation.has_locks() && self.meets_lock(&self.no_locks().and_purge_delete(delete))?;
         if must_wait && self.isolation.parked.len() < ROOM_FOR_PURGES {
             self.park(Work::PurgeDelete(delete, self.origin()));
         }
-        must_wait
+        Ok(must_wait)
     }
 
     /// Whether a block or a parked write names the object, whose id must then not be handed out.
@@ -113,10 +116,30 @@ impl Applier<'_> {
             .parked
             .values()
             .any(|parked| matches!(parked.work, Work::Part { cut, .. } if self.is_before_cut(cut)))
+            || self.isolation.overflow().is_some_and(|overflow| self.is_before_cut(overflow.lowest_cut()))
+    }
+
+    /// From format 14 on, a backup's `Settle` holds up no part. It waits only for those that came before it.
+    pub(super) fn keeps_part_waiting(&self, ticket: Ticket, locks: &[Lock]) -> bool {
+        let counts = |lock: &&Lock| lock.0 != Resource::ParkedParts || self.applied.format < Format::BOUNDED;
+        locks
+            .iter()
+            .filter(counts)
+            .any(|&lock| self.isolation.locks.is_in_way(Claimant::Parked(ticket), &[lock]))
+    }
+
+    fn must_stay_parked(&self, ticket: Ticket) -> Result<bool> {
+        let claimant = Claimant::Parked(ticket);
+        let locks = self.isolation.locks.locks_of(claimant);
+        // A part is in memory only if it is behind no write of the overflow.
+        if self.isolation.parked[&ticket].work.is_part() {
+            return Ok(self.keeps_part_waiting(ticket, locks));
+        }
+        Ok(self.isolation.locks.keeps_waiting(claimant) || self.is_behind_overflow(ticket, locks)?)
     }
 
     pub(super) fn resume_if_free(&mut self, ticket: Ticket) -> Result<()> {
-        if self.isolation.locks.keeps_waiting(Claimant::Parked(ticket)) {
+        if self.must_stay_parked(ticket)? {
             return Ok(());
         }
         let waited = self.waited_since(self.isolation.parked[&ticket].since);
@@ -162,9 +185,10 @@ impl Applier<'_> {
         self.isolation.sequels.resumed.push(Resumed { ticket, result: outcome.into(), is_relayed: false });
     }
 
-    fn meets_lock(&self, locks: &Locks) -> bool {
-        fail::fail_point!("isolation-write-ignores-locks", |_| false);
-        self.isolation.locks.is_in_way(Claimant::NEWCOMER, locks.as_slice())
+    fn meets_lock(&self, locks: &Locks) -> Result<bool> {
+        fail::fail_point!("isolation-write-ignores-locks", |_| Ok(false));
+        Ok(self.isolation.locks.is_in_way(Claimant::NEWCOMER, locks.as_slice())
+            || self.is_behind_overflow(Ticket::MAX, locks.as_slice())?)
     }
 
     fn park_or_refuse(&mut self, work: Work) -> CommandResult {

@@ -56,7 +56,11 @@ impl Applier<'_> {
     }
 
     pub(super) fn grant_if_free(&mut self, id: PieceId) -> Result<()> {
-        if self.isolation.locks.keeps_waiting(Claimant::Waiting(id)) {
+        let (locks, claimant) = (&self.isolation.locks, Claimant::Waiting(id));
+        let first_passed = || locks.first_passed(id.attempt).ticket().expect("it is a parked write's rank");
+        if locks.keeps_waiting(claimant)
+            || self.is_behind_overflow(first_passed(), locks.locks_of(claimant))?
+        {
             return Ok(());
         }
         let way = self.way_of_own(id);

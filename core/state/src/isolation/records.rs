@@ -1,6 +1,6 @@
 //! What a shard stores of isolated blocks. The records are rows, so they outlive a failover, and travel in a snapshot.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use liana_engine::{CopyPrefix, RawKey, Read, Result, Space, WriteBatch};
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::footprint::Footprint;
 use super::lock_table::{Claimant, LockTable, PieceId};
 use super::locks::Locks;
+use super::overflow::Overflow;
 use super::table::Table;
 use super::unconfirmed::UnconfirmedInverses;
 use crate::StateMachine;
@@ -37,6 +38,9 @@ pub struct Isolation {
     pub(super) peers: Table<b'n', ShardId, Peer>,
     /// Has its one record while work has been [put off](super::pacing) to the next entry.
     pub(super) put_off: Table<b'u', (), ()>,
+    pub(super) overflow: Table<b'v', (), Overflow>,
+    /// The [weight](Work::weight) of each plain block's write in `parked`.
+    pub(super) part_weights: BTreeMap<Ticket, usize>,
     /// What the entry's steps, or its queue, have taken so far.
     pub(super) work: usize,
     /// How much of its time to wait for locks the command that is being executed has used up.
@@ -177,6 +181,10 @@ impl Work {
         }
     }
 
+    pub fn is_part(&self) -> bool {
+        matches!(self, Work::Part { .. })
+    }
+
     /// Whether a client waits for it, who can be told that it was not made.
     pub fn can_be_refused(&self) -> bool {
         matches!(self, Work::Command(..) | Work::Relayed(_))
@@ -207,6 +215,7 @@ impl Isolation {
             opened: Table::read(engine, prefix)?,
             peers: Table::read(engine, prefix)?,
             put_off: Table::read(engine, prefix)?,
+            overflow: Table::read(engine, prefix)?,
             stopped: crate::load(engine, &prefix.stopped_age())?.unwrap_or(0),
             ..Isolation::default()
         };
@@ -219,6 +228,7 @@ impl Isolation {
         for (&ticket, parked) in all.parked.iter() {
             all.locks.claim(Claimant::Parked(ticket), parked.work.locks(none()).into_vec());
             all.footprint += parked.work.footprint();
+            all.part_weights.extend(parked.work.is_part().then(|| (ticket, parked.work.weight())));
         }
         for (&ticket, opened) in all.opened.iter() {
             all.tickets.extend(opened.once.map(|digest| (digest, ticket)));
@@ -236,6 +246,7 @@ impl Isolation {
             && self.decisions.is_untouched()
             && self.opened.is_untouched()
             && self.put_off.is_untouched()
+            && self.overflow.is_untouched()
             && self.peers.is_saved()
             && self.own_steps.is_empty()
     }
@@ -243,7 +254,7 @@ impl Isolation {
     /// Whether any write may have to wait.
     #[inline]
     pub fn has_locks(&self) -> bool {
-        !self.locks.is_empty()
+        !self.locks.is_empty() || !self.overflow.is_empty()
     }
 
     /// Whether a block with this key has been opened, and has yet to be answered.
@@ -295,6 +306,7 @@ impl Isolation {
 
     pub(super) fn add_parked(&mut self, ticket: Ticket, parked: Parked, none: Locks) {
         self.footprint += parked.work.footprint();
+        self.part_weights.extend(parked.work.is_part().then(|| (ticket, parked.work.weight())));
         self.locks.claim(Claimant::Parked(ticket), parked.work.locks(none).into_vec());
         self.parked.insert(ticket, parked);
     }
@@ -302,6 +314,7 @@ impl Isolation {
     pub(super) fn remove_parked(&mut self, ticket: Ticket) -> Option<Work> {
         let Parked { work, .. } = self.parked.remove(ticket)?;
         self.footprint -= work.footprint();
+        self.part_weights.remove(&ticket);
         self.locks.release(Claimant::Parked(ticket));
         Some(work)
     }
@@ -339,6 +352,7 @@ impl Isolation {
         self.opened.save(prefix, write);
         self.peers.save(prefix, write);
         self.put_off.save(prefix, write);
+        self.overflow.save(prefix, write);
     }
 }
 
@@ -346,7 +360,7 @@ impl StateMachine {
     /// How many pieces, parked writes and decisions the shard has. It needs entries until it has none, since its timers run in them.
     pub fn held_blocks(&self) -> usize {
         let Isolation { pieces, parked, decisions, .. } = &self.isolation;
-        pieces.len() + parked.len() + decisions.len()
+        pieces.len() + parked.len() + decisions.len() + self.isolation.overflow().map_or(0, Overflow::len)
     }
 
     /// For how long the oldest lock has been held, and the shard that must decide its block.
@@ -374,6 +388,9 @@ impl StateMachine {
         }
         for ticket in all.parked.keys_where(|_, parked| may_be_stale || parked.work.can_be_refused()) {
             all.remove_parked(ticket);
+        }
+        if may_be_stale {
+            all.drop_overflow(self.prefix, batch);
         }
         for attempt in all.decisions.keys_where(|_, decision| !decision.is_aborted) {
             all.decisions.edit(attempt).expect("the key has just been found").verdict = Verdict::Lost;

@@ -81,10 +81,14 @@ where
         for (key, has_row) in std::mem::take(&mut self.unsaved) {
             let row = self.records.get(&key).map(|record| encode(&(key, record)).into());
             if has_row || row.is_some() {
-                write(prefix.isolation_record(KIND, xxh3_128(&encode(&key))), row);
+                write(key_of_record(prefix, KIND, &key), row);
             }
         }
     }
+}
+
+pub fn key_of_record(prefix: CopyPrefix, kind: u8, key: &impl Serialize) -> RawKey {
+    prefix.isolation_record(kind, xxh3_128(&encode(key)))
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -8,10 +8,10 @@
 use liana_model::Millis;
 use liana_model::command::{Outcome, Refusal};
 use liana_model::format::Format;
-use liana_model::isolation::{MAX_WAIT, PATIENCE, Step, Verdict};
+use liana_model::isolation::{Attempt, MAX_WAIT, PATIENCE, Step, Verdict};
 
 use super::lock_table::{Claimant, PieceId};
-use super::records::{Piece, Way};
+use super::records::{Isolation, Piece, Way};
 use super::unconfirmed::is_unconfirmed;
 use crate::applier::Applier;
 use crate::once_periods::ONCE_KEY_PERIOD;
@@ -56,14 +56,10 @@ impl Applier<'_> {
             self.isolation.remove_parked(ticket);
             self.answer_ticket(ticket, Outcome::Refused(Refusal::Locked));
         }
-        // A piece may come with no time left, and then still gets the locks that are free.
-        let must_wait = |id: PieceId| {
-            self.applied.format < Format::BOUNDED || self.isolation.locks.keeps_waiting(Claimant::Waiting(id))
-        };
         for id in self
             .isolation
             .pieces
-            .keys_where(|&id, piece| piece.hold.is_none() && is_older(piece.since, MAX_WAIT) && must_wait(id))
+            .keys_where(|&id, it| is_older(it.since, MAX_WAIT) && self.waits_for_lock(id))
         {
             self.give_up_waiting(id);
         }
@@ -72,6 +68,7 @@ impl Applier<'_> {
         );
         attempts.dedup();
         attempts.into_iter().for_each(|attempt| self.ask_to_cancel(attempt));
+        self.hurry_holders_of_due_objects(before - before % PERIOD, now - now % PERIOD);
         for attempt in self.isolation.decisions.keys_where(|_, decision| is_older(decision.since, PATIENCE)) {
             if self.isolation.decisions[&attempt].is_aborted {
                 self.isolation.decisions.remove(attempt);
@@ -90,6 +87,28 @@ impl Applier<'_> {
             self.save_block_receipt(opened.once, &opened.receipt);
             self.answer_ticket(ticket, Outcome::Unknown);
         }
+    }
+
+    /// Executes [`Step::StopWaiting`]. The block's time is up. Another attempt would find the object absent, and still take its turn
+    /// at every other lock, ahead of the blocks that can be made.
+    pub(super) fn stop_waiting(&mut self, attempt: Attempt) {
+        let time_up = self.lock_clock().saturating_sub(MAX_WAIT);
+        if self.isolation.opened.get(&attempt.ticket).is_some_and(|opened| opened.attempt == attempt) {
+            let opened = self.isolation.opened.edit(attempt.ticket).expect("it has just been found");
+            opened.since = opened.since.min(time_up);
+        }
+        let mut waiting = self.isolation.piece_ids(attempt);
+        waiting.retain(|&id| self.waits_for_lock(id));
+        waiting.into_iter().for_each(|id| self.give_up_waiting(id));
+    }
+
+    /// From format 14 on, a piece may come with no time left, and then still gets the locks that are free.
+    fn waits_for_lock(&self, id: PieceId) -> bool {
+        let Isolation { pieces, overflow, locks, .. } = &*self.isolation;
+        pieces[&id].hold.is_none()
+            && (self.applied.format < Format::BOUNDED
+                || !overflow.is_empty()
+                || locks.keeps_waiting(Claimant::Waiting(id)))
     }
 
     /// The piece will never vote, so its attempt cannot be committed. If it is the first, no other shard has heard of it.

@@ -183,7 +183,11 @@ impl ReadSet<'_> {
             | Step::Commit { attempt, .. } => {
                 self.isolation.shares_of(*attempt).for_each(|share| self.add_share(share))
             }
-            Step::Cancel { .. } | Step::Abort(..) | Step::Applied(..) | Step::Pair { .. } => {}
+            Step::Cancel { .. }
+            | Step::Abort(..)
+            | Step::Applied(..)
+            | Step::Pair { .. }
+            | Step::StopWaiting(_) => {}
         }
     }
 

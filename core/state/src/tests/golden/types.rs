@@ -8,7 +8,7 @@ use liana_protocol::peer::{self, raft};
 use serde_reflection::{ContainerFormat, Format, Named, Registry, Tracer, TracerConfig, VariantFormat};
 
 use super::assert_frozen;
-use crate::isolation::{lock_table, records};
+use crate::isolation::{lock_table, locks, overflow, records};
 use crate::{self as state, EntryPayload};
 
 /// The tracer finds every struct by itself, but must be given each enum. It names any enum that is missing here.
@@ -36,7 +36,7 @@ fn the_types_of_all_records_and_messages_are_frozen() {
         liana_lineage::EndedTerm, liana_model::incarnation::PeerRecord,
         liana_model::load::LoadCommand, liana_model::load::Phase, state::LoadState,
         records::Piece, records::Vote, records::Parked, records::Work, records::Decision, records::Opened, records::Way,
-        lock_table::PieceId,
+        lock_table::PieceId, overflow::Overflow, overflow::LastClaims, locks::Resource, locks::Mode,
         // Messages.
         peer::Objection, peer::Relayed, command::ReportedOutcome, liana_model::pipeline::Rejection,
         peer::Message, peer::StreamEvent, peer::Health, Outcome, Refusal, change::Effect, query::Query,

@@ -8,17 +8,9 @@ fn send_hurried(net: &mut Network, operation: Operation, max_wait: Millis) -> Se
     net.send_to(shard, Command::Hurried(write, None, MAX_WAIT - max_wait))
 }
 
-/// These rules are new in format 14.
-fn network() -> Network {
-    let mut net = Network::new();
-    net.format = Format::BOUNDED;
-    SHARDS.into_iter().for_each(|shard| net.pass(shard, 10 * PATIENCE));
-    net
-}
-
 #[test]
 fn a_hurried_write_is_refused_when_its_own_time_is_up() {
-    let mut net = network();
+    let mut net = Network::in_newest_format();
     let [a, b, _] = net.ids();
     net.send(isolated([put(a, "holder"), put(b, "holder")]));
     let [hurried, other] = [send_hurried(&mut net, put(a, "hurried"), 500), net.send(put(a, "other"))];
@@ -28,7 +20,7 @@ fn a_hurried_write_is_refused_when_its_own_time_is_up() {
 
 #[test]
 fn the_wait_at_the_opener_counts_on_the_next_shard() {
-    let mut net = network();
+    let mut net = Network::in_newest_format();
     let [a, b, c] = net.ids();
     let other = net.ids_on(1).find(|&id| id > c).unwrap();
     net.send(isolated([put(b, "holder"), put(c, "holder")]));
@@ -45,7 +37,7 @@ fn the_wait_at_the_opener_counts_on_the_next_shard() {
 
 #[test]
 fn a_block_with_no_time_to_wait_is_made_if_its_locks_are_free_however_slow_its_steps() {
-    let mut net = network();
+    let mut net = Network::in_newest_format();
     let [a, b, _] = net.ids();
     let block = send_hurried(&mut net, isolated([put(a, "block"), put(b, "block")]), 0);
     net.pass(0, PATIENCE - 500);

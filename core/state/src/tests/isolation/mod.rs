@@ -5,6 +5,7 @@ mod deadlines;
 mod ledgers;
 mod limits;
 pub(super) mod network;
+mod overflow;
 mod pacing;
 mod parking;
 mod races;

@@ -82,6 +82,13 @@ impl Network {
         }
     }
 
+    /// For the rules that format 13 lacks. Its shards are old enough for a wait to be dated back.
+    pub fn in_newest_format() -> Network {
+        let mut net = Network { format: Formats::KNOWN.newest, ..Network::new() };
+        SHARDS.into_iter().for_each(|shard| net.pass(shard, 10 * PATIENCE));
+        net
+    }
+
     pub fn ids_on(&self, shard: ShardId) -> impl Iterator<Item = Id> {
         (1..).filter(move |&id| self.topology.shard_of(id) == shard)
     }

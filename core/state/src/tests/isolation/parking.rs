@@ -85,22 +85,6 @@ fn a_block_on_one_shard_waits_whole_although_another_shard_has_sent_it() {
 }
 
 #[test]
-#[ignore = "a known issue"]
-fn the_plain_parts_that_wait_for_a_lock_stay_within_the_shards_limit() {
-    let (mut net, [a, ..]) = with_lock();
-    let coordinator = net.ids_on(2).next().unwrap();
-    let block = Operation::Block(block_of([put(coordinator, ""), put(a, &"x".repeat(1 << 20))]));
-    let mut mib = 0;
-    for _ in 0..80 {
-        let write = Write { operation: block.clone(), once: None, expires: Millis::MAX };
-        net.send_to(2, Command::Write(write));
-        mib += usize::from(net.deliver(2, 0) && net.trim(2, 0));
-    }
-    assert_eq!(net.data(a), None, "the lock has ended");
-    assert!(mib <= 65, "the defect: {mib} MiB wait for the lock");
-}
-
-#[test]
 fn the_rest_of_a_run_waits_behind_its_parked_block() {
     let (mut net, [a, _, c]) = with_lock();
     let relayed = Handling::Relayed { to: 2, expires: Millis::MAX };
@@ -252,4 +236,37 @@ fn a_new_object_never_gets_an_id_that_a_block_has_found_absent() {
     let far = (next..).find(|&id| net.topology.shard_of(id) == 1).unwrap();
     net.send(isolated([object(next, ObjectEdit::Check(Expected::Version(0))), put(far, "b")]));
     assert_ne!(new_id(net.make(Operation::Add { kind: "note".into(), data: Bytes::new() })), next);
+}
+
+#[test]
+fn a_block_that_keeps_an_expiry_waiting_stops_waiting_before_the_shards_age_stops() {
+    let mut net = Network::in_newest_format();
+    let [a, b, c] = net.ids();
+    net.make(story(a));
+    net.send(isolated([put(b, "holder"), put(c, "holder")]));
+    let block = net.send(isolated([exists(a), put(b, "waiter")]));
+    net.settle_among(&[0, 1]);
+    let before = net.shards[0].state.watermark().age;
+    net.apply(0, vec![Command::Expire(vec![Expiry { deadline: before + 10, id: a }])], 20);
+    for _ in 0..6 {
+        net.pass(0, 500);
+        net.settle_among(&[0, 1]);
+    }
+    assert_eq!((net.shards[0].state.watermark().age - before, net.data(a)), (3020, None));
+    assert_eq!(net.outcome(&block), LOCKED);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_held_object_delays_no_other_expiry_while_its_decider_is_away() {
+    let mut net = Network::new();
+    let [a, b, _] = net.ids();
+    net.make(story(a));
+    net.send(isolated([exists(a), put(b, "b")]));
+    net.pass(0, 10 * PATIENCE);
+    assert_eq!(net.shards[0].state.watermark().age, 10 * PATIENCE, "the defect: the shard's age has stopped");
+}
+
+fn story(id: Id) -> Operation {
+    object(id, ObjectEdit::PutWithTtl { kind: "story".into(), data: "old".into(), keep_type: false, ttl: 10 })
 }

@@ -88,6 +88,7 @@ fn of_row(row: OutboxWrite) -> Vec<Value> {
             | Step::Commit { .. }
             | Step::Abort(..)
             | Step::Applied(..)
+            | Step::StopWaiting(_)
             | Step::Pair { .. } => Vec::new(),
         },
         OutboxPayload::BlockPart(_) | OutboxPayload::PurgeDelete(_) => Vec::new(),

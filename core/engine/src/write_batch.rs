@@ -1,7 +1,8 @@
 //! The writes of one event-loop iteration, which can be read back before they reach the engine. A key that is written
 //! many times in an iteration, such as the head of a hot list, reaches the engine once.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -24,6 +25,8 @@ const MAX_QUEUED_BYTES: usize = 16 << 20;
 const MAX_HELD_BYTES: usize = 68 << 20;
 /// To measure those rows visits each, so it is done only whenever so much more has been put.
 const MEASURING_INTERVAL: usize = 8 << 20;
+/// To sort a batch's keys costs about as much as this many looks at each.
+const UNSORTED_SEARCHES: usize = 16;
 
 /// A [`Batch`] that is being filled, and the engine that it is for. All of a store's replicas share one.
 pub struct WriteBatch {
@@ -39,6 +42,10 @@ pub struct WriteBatch {
     /// Where a record is encoded, so that it then takes one allocation of the right size.
     scratch: Vec<u8>,
     engine_reads: Cell<u64>,
+    /// How often the pending changes have been searched by range. Once that is often, the keys that have been put in the graph space are
+    /// kept in order, though some may have been deleted since.
+    searches: Cell<usize>,
+    sorted_keys: OnceCell<BTreeSet<RawKey>>,
 }
 
 impl WriteBatch {
@@ -52,6 +59,8 @@ impl WriteBatch {
             spill: None,
             scratch: Vec::new(),
             engine_reads: Cell::new(0),
+            searches: Cell::new(0),
+            sorted_keys: OnceCell::new(),
         }
     }
 
@@ -105,15 +114,23 @@ impl WriteBatch {
         self.cleared().iter().any(|(space, cleared)| *space == Space::Graph && covers(cleared))
     }
 
-    /// The keys that the batch sets in a range of the graph space, in order. It looks at every key of the batch.
+    /// The keys that the batch sets in a range of the graph space, in order. The first searches look at every key of the batch.
     pub fn pending_puts(&self, range: &Range<RawKey>) -> Vec<RawKey> {
-        let puts =
-            self.pending.values.iter().filter(|((space, key), value)| {
-                *space == Space::Graph && value.is_some() && range.contains(key)
-            });
-        let mut keys: Vec<_> = puts.map(|((_, key), _)| key.clone()).collect();
-        keys.sort_unstable();
-        keys
+        let puts = self
+            .pending
+            .values
+            .iter()
+            .filter(|((space, _), value)| *space == Space::Graph && value.is_some());
+        let puts = puts.map(|((_, key), _)| key);
+        self.searches.update(|count| count + 1);
+        if self.searches.get() <= UNSORTED_SEARCHES || range.is_empty() {
+            let mut keys = Vec::from_iter(puts.filter(|key| range.contains(key)).cloned());
+            keys.sort_unstable();
+            return keys;
+        }
+        let sorted = self.sorted_keys.get_or_init(|| puts.cloned().collect());
+        let keys = sorted.range(range.clone()).map(|key| (Space::Graph, RawKey::from_slice(key)));
+        keys.filter(|key| matches!(self.pending.values.get(key), Some(Some(_)))).map(|(_, key)| key).collect()
     }
 
     /// How many reads the batch has had to pass on to the engine.
@@ -134,6 +151,9 @@ impl WriteBatch {
         }
         if let (Space::Graph, Some(spill)) = (space, &mut self.spill) {
             spill.forget(&key);
+        }
+        if let (Space::Graph, Some(sorted)) = (space, self.sorted_keys.get_mut()) {
+            sorted.insert(key.clone());
         }
         self.pending.values.insert((space, key), Some(value));
     }
@@ -262,6 +282,7 @@ impl WriteBatch {
     /// Gives the pending changes to the engine. They are durable only after the next sync.
     pub fn write(&mut self) -> Result<()> {
         self.bytes_put = 0;
+        (self.searches, self.sorted_keys) = Default::default();
         if self.pending.is_empty() {
             return Ok(());
         }

@@ -70,7 +70,7 @@ impl Source {
             self.close(connections);
         }
         if is_first && let Some(position) = replica.unsaved_evidence {
-            connections.send(from, &Message::FurthestSeen { shard: self.shard, position });
+            connections.send(from, &self.report(position));
         }
         if is_first && replica.is_muted {
             self.pass_on_evidence_of_muted(connections);
@@ -199,6 +199,27 @@ impl Source {
         }
     }
 
+    /// Keeps the latest proofs, and those of the positions that the follower may yet report.
+    pub fn keep_proof(&mut self, sealed: SealedPosition) {
+        if self.proofs.len() > 64 {
+            let kept = self.replicas.iter().flat_map(|it| [Some(it.reported), it.unsaved_evidence]).flatten();
+            let needed = Vec::from_iter(kept.chain(self.own_evidence()).chain(self.evidence_of_muted()));
+            let recent = self.proofs.split_off(48);
+            self.proofs.retain(|it| needed.contains(&it.position));
+            self.proofs.extend(recent);
+        }
+        if !self.proofs.contains(&sealed) {
+            self.proofs.push(sealed);
+        }
+    }
+
+    pub(crate) fn report(&self, position: ShardPosition) -> Message {
+        match self.proofs.iter().find(|it| it.position == position) {
+            Some(&sealed) => Message::Vouched { shard: self.shard, sealed },
+            None => Message::FurthestSeen { shard: self.shard, position },
+        }
+    }
+
     /// Keeps the proof that a reminder needs.
     pub fn note_sealed(&mut self, from: NodeId, sealed: SealedPosition) {
         if let Some(replica) = self.replica_mut(from)
@@ -213,7 +234,7 @@ impl Source {
     /// seen.
     pub(crate) fn send_furthest_seen(&self, replica: NodeId, connections: &mut Connections) {
         for position in self.own_evidence().chain(self.evidence_of_muted()) {
-            connections.send(replica, &Message::FurthestSeen { shard: self.shard, position });
+            connections.send(replica, &self.report(position));
         }
     }
 }

@@ -6,7 +6,7 @@
 
 use liana_model::history::ShardPosition;
 use liana_model::{Millis, Now};
-use liana_protocol::peer::{Connections, Message};
+use liana_protocol::peer::Connections;
 
 use crate::heartbeats::HeartbeatRequests;
 use crate::source::Source;
@@ -61,7 +61,7 @@ impl Source {
     pub(crate) fn pass_on_evidence_of_muted(&self, connections: &mut Connections) {
         for replica in self.replicas.iter().filter(|it| !it.is_muted && it.heartbeat.is_some()) {
             for position in self.evidence_of_muted() {
-                connections.send(replica.node, &Message::FurthestSeen { shard: self.shard, position });
+                connections.send(replica.node, &self.report(position));
             }
         }
     }

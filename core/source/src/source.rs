@@ -23,6 +23,7 @@ pub struct Source {
     pub(crate) config_positions: [Option<ShardPosition>; 2],
     /// How far the follower's previous process had seen the shard, by its saved cache.
     pub(crate) inherited: ShardPosition,
+    pub(crate) proofs: Vec<liana_model::seal::SealedPosition>,
     /// How many regions the cluster has besides the follower's.
     pub(crate) other_regions: usize,
     /// In a small cluster, connections to remote leaders are kept open, so that a failover need not wait for
@@ -68,6 +69,7 @@ impl Source {
                 topology.catalog_position().filter(|_| shard == topology.catalog_shard()),
             ],
             inherited: ShardPosition::default(),
+            proofs: Vec::new(),
             other_regions: topology.regions().len() - 1,
             keeps_remote_connections,
             stream: Stream::default(),
@@ -118,8 +120,13 @@ impl Source {
         self.close(connections);
         let forks = self.forks.after_leaving((self.furthest(), self.timers.at(Timer::Furthest)), is_fork);
         let fresh = Source::new(topology, shard, me, self.keeps_remote_connections, now);
-        *self =
-            Source { stream: std::mem::take(&mut self.stream), forks, inherited: self.inherited, ..fresh };
+        *self = Source {
+            stream: std::mem::take(&mut self.stream),
+            forks,
+            inherited: self.inherited,
+            proofs: std::mem::take(&mut self.proofs),
+            ..fresh
+        };
         true
     }
 

@@ -67,6 +67,7 @@ impl Dispatcher {
                 message @ (Message::Stream { shard, .. }
                 | Message::Outcome { shard, .. }
                 | Message::LastReported { shard, .. }
+                | Message::Vouched { shard, .. }
                 | Message::AwaitsUnheardNode { shard }
                 | Message::FurthestSeen { shard, .. }),
             ) => self.pass(self.partition_of(shard), peer, message),

@@ -114,6 +114,8 @@ impl ReplayBuffer {
 
     /// Must come before each event that tells the follower of a new position.
     pub fn send_seal(&self, follower: NodeId, connections: &mut Connections) {
+        let sealed = liana_model::seal::WITNESS_KEY.seal(self.shard, self.applied, 0);
+        connections.send(follower, &Message::Vouched { shard: self.shard, sealed });
         self.send(follower, StreamEvent::Sealed(self.sealed), connections);
     }
 

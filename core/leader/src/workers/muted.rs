@@ -63,6 +63,7 @@ impl MutedFollowers {
                     | Message::ContactRequest { .. }
                     | Message::FollowerAnswer(_)
                     | Message::FurthestSeen { .. }
+                    | Message::Vouched { .. }
             )
     }
 }

@@ -52,3 +52,6 @@ impl fmt::Debug for SealKey {
         formatter.debug_struct("SealKey").finish_non_exhaustive()
     }
 }
+
+/// Stands in, for this experiment, for a secret that only the leaders' key files would hold, and that no loss of disks can take.
+pub const WITNESS_KEY: SealKey = SealKey([7; 16]);

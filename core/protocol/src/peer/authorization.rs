@@ -55,7 +55,7 @@ fn authorize_kind(
         HasSlack(_) => Ok(()),
         Ping | Certificate(_) | HeartbeatRequest { .. } | LastReported { .. } | FurthestSeen { .. } => Ok(()),
         SeenInEarlierEra { .. } | Attendance { .. } | Vitals(_) | ContactRequest { .. } => Ok(()),
-        SealedReminder { .. } | ClockRequest { .. } | ClockReading { .. } => Ok(()),
+        Vouched { .. } | SealedReminder { .. } | ClockRequest { .. } | ClockReading { .. } => Ok(()),
         Subscribe { .. }
         | Unsubscribe { .. }
         | AwaitWatermark { .. }

@@ -421,6 +421,13 @@ pub enum Message {
     HasSlack(bool),
     /// As `Propose`, for a write with new ids. A leader refuses it if its own config shows that the homes are outdated.
     ProposeIfHomed(Box<Proposal>, Box<super::AssumedHomes>),
+    /// From a leader, the proof of a position that it is about to name. From a follower, `FurthestSeen` with that proof.
+    Vouched {
+        /// The position's shard.
+        shard: ShardId,
+        /// The position, sealed with the leaders' common key.
+        sealed: SealedPosition,
+    },
 }
 
 impl From<SurveyAnswer> for Message {

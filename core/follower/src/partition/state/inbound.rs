@@ -61,6 +61,7 @@ impl PartitionState {
                 .writes
                 .abandon_routes(|route| (route.via, route.primary.node) == (from, leader), &mut self.context),
             Message::CatalogWord { leader, mark } => self.context.catalog_words.note(leader, mark, now),
+            Message::Vouched { shard, sealed } => self.context.sources[usize::from(shard)].keep_proof(sealed),
             Message::FurthestSeen { shard, position } => self.context.sources[usize::from(shard)]
                 .keep_evidence(from, position, &mut self.context.connections),
             Message::FollowerQuestion(asked) if asked.follower == self.context.me => {

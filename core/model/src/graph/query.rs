@@ -106,6 +106,15 @@ impl<'a> Selection<'a> {
 }
 
 impl Query {
+    /// The memory that it takes outside itself.
+    #[inline]
+    pub fn heap_bytes(&self) -> usize {
+        match self {
+            Query::ByIds(ids) if ids.spilled() => ids.capacity() * size_of::<Id>(),
+            _ => 0,
+        }
+    }
+
     /// Makes a [`Query::ByIds`] from ids in any order.
     pub fn by_ids(ids: impl IntoIterator<Item = Id>) -> Query {
         let mut ids: SmallVec<_> = ids.into_iter().collect();

@@ -1,4 +1,4 @@
-//! Promise 11. In each story one shard has applied a block, and a paused leader keeps another from doing so.
+//! Promise 11. In most stories one shard has applied a block, and a paused leader keeps another from doing so.
 
 use liana_model::Id;
 use liana_sim::clients::{CommandId, Reply};
@@ -114,5 +114,106 @@ fn an_inverse_is_not_shown_before_its_link() -> Checked {
     let atomic = send(&mut cluster, &format!("{read} ATOMIC"))?;
     cluster.world.reconnect_all();
     assert_eq!(counts(cluster.reply(atomic)?), [1, 1]);
+    Ok(())
+}
+
+/// For twelve seconds, sends each region some blocks and a read at every beat. Demands that all reads are answered, and returns their replies.
+fn read_beside_blocks(
+    cluster: &mut Cluster,
+    beat: u64,
+    read: &str,
+    mut blocks: impl FnMut() -> Vec<String>,
+) -> Checked<Vec<Reply>> {
+    let mut reads = Vec::new();
+    let mut next_read = cluster.world.now() + 2 * SECOND;
+    let end = next_read + 10 * SECOND;
+    while cluster.world.now() < end {
+        for region in [HOME, NEAR, FAR] {
+            for block in blocks() {
+                let client = cluster.connect(region.follower);
+                send_on(cluster, client, &block);
+            }
+            cluster.run_for(beat / 3)?;
+        }
+        if cluster.world.now() > next_read && next_read + 5 * SECOND < end {
+            next_read += 300 * MS;
+            for region in [HOME, NEAR, FAR] {
+                let client = cluster.connect(region.follower);
+                reads.push(send_on(cluster, client, read));
+            }
+        }
+    }
+    let replies = reads.into_iter().map(|read| cluster.reply(read)).collect::<Checked<Vec<_>>>()?;
+    let refused = replies.iter().filter(|reply| reply.code().is_some()).count();
+    assert_eq!(refused, 0, "of {} reads", replies.len());
+    Ok(replies)
+}
+
+#[test]
+fn a_wide_read_is_answered_while_blocks_keep_writing_its_objects() -> Checked {
+    let (mut cluster, _) = start(sole_voters())?;
+    let read = format!("READ{} ATOMIC", String::from_iter((1..=300).map(|id| format!(" OBJ {id}"))));
+    let mut number = 0;
+    let replies = read_beside_blocks(&mut cluster, 30 * MS, &read, || {
+        number += 1;
+        let id = number * 7 % 150 + 1;
+        vec![format!("OBJ.PUT {id} note {number} ISOLATED; OBJ.PUT {} note {number}", id + 150)]
+    })?;
+    for objects in replies.into_iter().map(objects) {
+        assert_eq!(objects[..150], objects[150..]);
+    }
+    Ok(())
+}
+
+#[test]
+fn two_lists_are_read_while_blocks_write_both_without_a_pause() -> Checked {
+    let (mut cluster, [a, _, c]) = start(sole_voters())?;
+    let (read, mut number) = (format!("READ COUNT {a} tally COUNT {c} tally ATOMIC"), 0);
+    let replies = read_beside_blocks(&mut cluster, 15 * MS, &read, || {
+        number += 1;
+        vec![format!("LINK.ADD {a} tally {number} ISOLATED; LINK.ADD {c} tally {number}")]
+    })?;
+    replies.iter().for_each(assert_counts_are_equal);
+    Ok(())
+}
+
+fn assert_counts_are_equal(reply: &Reply) {
+    let [first, second] = [0, 1].map(|place| number(&reply.parts()[place].parts()[1]));
+    assert!(first > 0 && first == second, "{reply:?}");
+}
+
+#[test]
+fn quiet_objects_are_read_while_ledgers_forget_every_block_at_once() -> Checked {
+    let (mut cluster, [a, _, c]) = start(sole_voters())?;
+    call(&mut cluster, &format!("OBJ.PUT {a} note quiet; OBJ.PUT {c} note quiet"))?;
+    let mut ids = [a, c];
+    let others = Vec::from_iter((0..3000).map(|_| {
+        ids = [next_id(&cluster, 0, ids[0]), next_id(&cluster, 2, ids[1])];
+        ids
+    }));
+    let mut others = others.into_iter();
+    let replies = read_beside_blocks(&mut cluster, 30 * MS, &format!("READ OBJ {a} OBJ {c} ATOMIC"), || {
+        let [x, y] = others.next().expect("there are enough");
+        vec![format!("OBJ.PUT {x} note x ISOLATED; OBJ.PUT {y} note y; OBJ.ADD note z NEAR {x}")]
+    })?;
+    replies.into_iter().for_each(|reply| assert_eq!(objects(reply), ["quiet", "quiet"]));
+    Ok(())
+}
+
+#[test]
+fn two_lists_are_read_while_their_shards_apply_blocks_in_different_orders() -> Checked {
+    let (mut cluster, [a, _, c]) = start(sole_voters())?;
+    // The lowest id's shard opens a block, and the other decides it.
+    let high = cluster.ids_on(0).find(|&id| id > 1000).expect("ids do not run out");
+    let higher = next_id(&cluster, 2, high);
+    let (read, mut number) = (format!("READ COUNT {high} tally COUNT {higher} tally ATOMIC"), 0);
+    let replies = read_beside_blocks(&mut cluster, 15 * MS, &read, || {
+        number += 1;
+        let low = if number % 2 == 0 { a } else { c };
+        vec![format!(
+            "LINK.ADD {low} tally {number} ISOLATED; LINK.ADD {high} tally {number}; LINK.ADD {higher} tally {number}"
+        )]
+    })?;
+    replies.iter().for_each(assert_counts_are_equal);
     Ok(())
 }

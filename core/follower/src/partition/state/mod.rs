@@ -30,7 +30,7 @@ use crate::monitoring::{Activity, Status};
 use crate::overload::MissWait;
 use crate::partition::Input;
 use crate::partition::report::status_of_shards;
-use crate::reads::{DeepPipelines, FreshnessQueue, Misses, RecentFloors, Scans, TypeScans};
+use crate::reads::{DeepPipelines, FreshnessQueue, Misses, OldStates, RecentFloors, Scans, TypeScans};
 use crate::shared::{Gauge, PartitionView, Shared, Usage};
 use crate::subscriptions::Unsubscriber;
 use crate::timeouts::READ_TIMEOUT;
@@ -49,6 +49,7 @@ pub struct PartitionState {
     awaiting_witnesses: Vec<Box<ReadJob>>,
     witness_shards: BTreeSet<ShardId>,
     awaiting_ledgers: AwaitingLedgers,
+    old_states: OldStates,
     deep_pipelines: DeepPipelines,
     recent_floors: RecentFloors,
     load_barriers: LoadBarriers,
@@ -101,6 +102,7 @@ impl PartitionState {
             awaiting_witnesses: Vec::new(),
             witness_shards: BTreeSet::new(),
             awaiting_ledgers: AwaitingLedgers::new(),
+            old_states: OldStates::default(),
             deep_pipelines: DeepPipelines::default(),
             recent_floors: RecentFloors::default(),
             load_barriers: LoadBarriers::new(),

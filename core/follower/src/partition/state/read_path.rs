@@ -44,6 +44,9 @@ impl PartitionState {
         }
         if let Some(asked_at) = &mut read.atomic_from {
             *asked_at = facts.freshness.watermark.version;
+            if read.attempt > 0 {
+                self.old_states.watch(read.key, self.context.now);
+            }
         }
         let witnesses = Witnesses::judge(&read.witnesses, |entry| self.context.shared.fate_of(entry));
         match gate::may_read(&read.demand, &facts, witnesses) {
@@ -57,11 +60,22 @@ impl PartitionState {
             Ok(()) if read.atomic_from.is_some() && view.ledger(read.shard).is_none() => {
                 self.await_ledger(read)
             }
+            Ok(()) if read.attempt > 0 => self.look_for_old_state(read, view),
             Ok(()) | Err(Denial::Wait(Wait::NewerState | Wait::Source)) => self.look_for(read, false, view),
             Err(Denial::Wait(Wait::Stream | Wait::Load)) => self.look_for(read, true, view),
             Err(Denial::Wait(Wait::Watermark)) => self.await_watermark(read, view),
             Err(Denial::Wait(Wait::Witnesses)) => self.await_witnesses(read),
             Err(Denial::Refuse(refusal)) => read.deny(refusal, &mut self.context),
+        }
+    }
+
+    /// Answers a later attempt of an `ATOMIC` command from the earliest state that will do.
+    #[cold]
+    fn look_for_old_state(&mut self, read: Box<ReadJob>, view: &PartitionView) {
+        let state = self.old_states.earliest_from(read.shard, read.key, read.old_state_from, view);
+        let visible = state.and_then(|state| read.may_see(state, view, &self.context).ok());
+        if !visible.is_some_and(|visible| read.answer_from(Ok(visible), None, &mut self.context)) {
+            self.look_for(read, false, view);
         }
     }
 
@@ -187,6 +201,7 @@ impl PartitionState {
             self.shed(read);
         }
         self.review_awaiting_ledgers(view);
+        self.old_states.tick(now);
         self.witness_shards.clear();
         for read in std::mem::take(&mut self.awaiting_witnesses) {
             self.read(read, view);

@@ -161,6 +161,7 @@ impl PartitionState {
         let had = restored.unwrap_or(had);
         let is_same_history = opened.history == had.history;
         self.forget_ledger(shard, view);
+        self.old_states.forget_shard(shard, view);
         let falls_back = watermark.version < had.version;
         let mut missed = usable_replay(missed, is_same_history, falls_back);
         if falls_back && is_same_history {
@@ -257,6 +258,7 @@ impl PartitionState {
             unsubscribe,
         );
         self.context.watermarks[usize::from(shard)] = watermark;
+        self.old_states.keep_replaced(shard, changes, view, now);
         view.advance(shard, watermark, changes, now);
         self.publish_versions(shard, view);
         self.follow_load(shard, view);

@@ -17,11 +17,13 @@
 //! new commands. The exception is a large plan, if the node would otherwise have to close connections for lack of memory.
 
 mod atomic;
+mod kept;
 pub(super) mod pending;
 pub(super) mod read_id;
 pub(super) mod running;
 mod turn;
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use liana_health::Waits;
@@ -233,13 +235,15 @@ impl Session {
                 true => self.bulk_loads.fold(&mut running.summary, summary, place).map_err(|it| it.error()),
                 false => Err(not_reading()),
             };
-            let RunningPlan { plan, run, .. } = &mut *running;
+            let RunningPlan { plan, run, atomic, .. } = &mut *running;
             let index = read_id::number_of(id) - read_id::first_number(run);
-            match (verdict, reply.pieces()) {
-                (Ok(()), [whole]) => run.answer_from_reply(plan, index, whole),
-                (Ok(()), pieces) => run.answer_from_reply(plan, index, &pieces.concat()),
-                (Err(error), _) => run.answer_from_reply(plan, index, &error_reply(&error)),
-            }
+            let reply = match (verdict, reply.pieces()) {
+                (Ok(()), [whole]) => Cow::Borrowed(&whole[..]),
+                (Ok(()), pieces) => pieces.concat().into(),
+                (Err(error), _) => error_reply(&error).into(),
+            };
+            atomic.note_reply(&run.reads()[index], &reply);
+            run.answer_from_reply(plan, index, &reply);
             if run.is_round_answered() {
                 running.trace = Trace { waits: running.trace.waits.followed_by(trace.waits), ..*trace };
             }

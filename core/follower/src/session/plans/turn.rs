@@ -111,7 +111,7 @@ impl Session {
                     }
                 }
                 taken += size;
-                running.atomic.note_hit(key, item, &visible);
+                running.atomic.note_hit(key, item, &visible, run.round());
                 if let Some(seen) = item.unstable(key, &visible) {
                     self.note_seen_by_plan(key, seen);
                 }
@@ -121,7 +121,9 @@ impl Session {
         }
         self.plans.note_work(end - first + run.answer_bytes().saturating_sub(held) / ITEM_BYTES);
         for reads in missed {
-            self.defer_for_plan(running, reads, view, now);
+            if !running.atomic.answer_again(&running.plan, &mut running.run, reads) {
+                self.defer_for_plan(running, reads, view, now);
+            }
         }
         (running.order, running.looked_for) = (order, end);
         hits

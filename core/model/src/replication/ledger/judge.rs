@@ -1,5 +1,7 @@
 //! The rule for promise 11.
 
+use std::cmp::Reverse;
+
 use smallvec::SmallVec;
 
 use super::recent::{Ledger, UNCONFIRMED};
@@ -18,8 +20,8 @@ pub struct Sighting {
     pub shows: Version,
 }
 
-/// The answers may go together once those of this shard are of this version or a later one.
-pub type Lag = (ShardId, Version);
+/// The answers cannot go together until that of this item is of this version or a later one.
+pub type Lag = (Key, Version);
 
 /// A sighting, with what its own ledger says of it.
 struct Answer<'a> {
@@ -29,34 +31,34 @@ struct Answer<'a> {
     has_recent_writes: bool,
 }
 
-/// Returns nothing if the answers show every isolated block whole. Each comes with its shard's ledger.
+/// Returns nothing if the answers show every isolated block whole. Each comes with its shard's ledger. An item may have several lags.
 #[inline]
 pub fn judge<'a>(sightings: impl Iterator<Item = (&'a Sighting, &'a Ledger)>) -> Vec<Lag> {
     let mut lags = Vec::new();
     let mut answers = SmallVec::<[Answer; 16]>::new();
     for (sighting, ledger) in sightings {
         if sighting.has < ledger.start || sighting.shows > ledger.through {
-            super::raise(&mut lags, sighting.shard, ledger.start.max(sighting.shows));
+            lags.push((sighting.key, ledger.through.max(sighting.shows)));
         }
         answers.push(Answer::new(sighting, ledger));
     }
-    if answers.iter().any(|answer| answer.ledger.has_forgotten_needs()) {
+    if answers.iter().any(|answer| answer.ledger.has_forgotten_needs()) && !meet_all_forgotten_needs(&answers)
+    {
         find_forgotten_lags(&answers, &mut lags);
     }
     let mut written = Vec::from_iter(answers.iter().filter(|answer| answer.has_recent_writes));
     written.sort_unstable_by_key(|answer| answer.sighting.shard);
     for of_shard in written.chunk_by(|a, b| a.sighting.shard == b.sighting.shard) {
         for other in answers.iter().filter(|it| of_shard[0].ledger.count_writes(it.sighting.key) > 0) {
-            for version in of_shard.iter().filter_map(|answer| answer.is_ahead_of(other)) {
-                super::raise(&mut lags, other.sighting.shard, version);
-            }
+            let version = of_shard.iter().filter_map(|answer| answer.is_ahead_of(other)).max();
+            lags.extend(version.map(|version| (other.sighting.key, version)));
         }
     }
     lags
 }
 
-/// A forgotten block may have written any two items of its shards.
-fn find_forgotten_lags(answers: &[Answer], lags: &mut Vec<Lag>) {
+/// A quick test, after which there is seldom anything for [`find_forgotten_lags`] to do.
+fn meet_all_forgotten_needs(answers: &[Answer]) -> bool {
     /// With more answers than this, it pays to find the least safe of each shard.
     const FEW: usize = 16;
     let mut least_safe = SmallVec::<[&Answer; FEW]>::from_iter(answers);
@@ -64,13 +66,22 @@ fn find_forgotten_lags(answers: &[Answer], lags: &mut Vec<Lag>) {
         least_safe.sort_unstable_by_key(|answer| (answer.sighting.shard, answer.safe));
         least_safe.dedup_by_key(|answer| answer.sighting.shard);
     }
-    for ledger in least_safe.iter().map(|answer| answer.ledger) {
-        for other in &least_safe {
-            let needs = ledger.forgotten_needs(other.sighting.shard);
-            if needs > other.safe {
-                super::raise(lags, other.sighting.shard, other.version_to_await(needs));
-            }
-        }
+    least_safe.iter().all(|answer| {
+        least_safe.iter().all(|other| answer.ledger.forgotten_needs(other.sighting.shard) <= other.safe)
+    })
+}
+
+/// A forgotten block may have written any two items of its shards.
+#[cold]
+fn find_forgotten_lags(answers: &[Answer], lags: &mut Vec<Lag>) {
+    let mut by_shard = Vec::from_iter(answers);
+    by_shard.sort_unstable_by_key(|answer| (answer.sighting.shard, Reverse(answer.sighting.shows)));
+    let shards = || by_shard.chunk_by(|a, b| a.sighting.shard == b.sighting.shard);
+    let shown = Vec::from_iter(shards().map(|it| it[0].ledger.forgotten_needs_through(it[0].sighting.shows)));
+    for of_shard in shards() {
+        let needs = shown.iter().map(|needs_of| needs_of(of_shard[0].sighting.shard)).max().unwrap_or(0);
+        let lagging = of_shard.iter().filter(|answer| needs > answer.safe);
+        lags.extend(lagging.map(|answer| (answer.sighting.key, answer.version_to_await(needs))));
     }
 }
 

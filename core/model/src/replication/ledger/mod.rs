@@ -10,13 +10,15 @@
 //! block needs, or else if its own ledger says so.
 //!
 //! A ledger forgets a block after some seconds, and keeps only the highest needs of all that it has forgotten, one for each other
-//! shard. Every answer must be safe for those, which it is unless its cache is very stale or its item has long been locked. A shard
+//! shard. Every answer must be safe for those, which it is unless its cache is very stale or its item has long been locked. A block
+//! that is forgotten early, for lack of room, counts for those seconds only against the states that are late enough to show it. A shard
 //! stores the same numbers, so a new ledger starts as one that has forgotten everything. A version is only ever compared with
 //! one of the same shard, so no clock matters, and an idle shard is asked nothing.
 //!
 //! A block of one pair of ids takes no locks. Its inverses arrive later, so its shard learns what it needs of the other only when
 //! those are confirmed.
 
+mod forgotten;
 mod judge;
 mod recent;
 

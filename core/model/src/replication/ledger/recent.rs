@@ -2,11 +2,15 @@
 
 use std::collections::VecDeque;
 
+use super::forgotten::{AppliedAt, ForgottenNeeds};
+use super::judge::Sighting;
 use super::{AppliedBlock, BlockId, Holds, Note, Notes, Opening, REMEMBERED_FOR, raise};
 use crate::{Key, Map, ShardId, Version};
 
 /// A ledger forgets its oldest blocks early if they name more items than this in all. It then takes 2 to 4 MiB.
 const MAX_LISTED_ITEMS: usize = 16_384;
+/// Beyond this many blocks that one shard has yet to confirm, the forgotten ones are merged, and confirmed with the last of them.
+const MAX_UNCONFIRMED: usize = 256;
 /// What a block of one pair needs of the other shard until it is confirmed. No answer is safe for it.
 pub(super) const UNCONFIRMED: Version = Version::MAX;
 
@@ -23,11 +27,17 @@ pub struct Ledger {
     first: u64,
     by_item: Map<Key, VecDeque<u64>>,
     listed_items: usize,
-    /// What the forgotten blocks need, by shard. It ends with the last shard of which they need anything.
-    forgotten_needs: Vec<Version>,
-    /// For each shard, the sequence number and the number of each block that it has yet to confirm. Of those that have been
-    /// forgotten, only the last is kept.
-    unconfirmed: Map<ShardId, VecDeque<(u64, u64)>>,
+    forgotten: ForgottenNeeds,
+    /// The blocks that each shard has yet to confirm, oldest first.
+    unconfirmed: Map<ShardId, VecDeque<Unconfirmed>>,
+}
+
+#[derive(Debug)]
+struct Unconfirmed {
+    /// The sequence number of the block's first row.
+    row: u64,
+    number: u64,
+    applied_at: AppliedAt,
 }
 
 impl Ledger {
@@ -42,12 +52,14 @@ impl Ledger {
             first: 1,
             by_item: Map::default(),
             listed_items: 0,
-            forgotten_needs: Vec::new(),
+            forgotten: ForgottenNeeds::default(),
             unconfirmed: Map::default(),
         };
         for (other, peer) in peers {
-            ledger.raise_forgotten(other, peer.needs);
-            ledger.unconfirmed.extend(peer.unconfirmed.map(|row| (other, VecDeque::from([(row, 0)]))));
+            let applied_at = AppliedAt::default();
+            ledger.raise_forgotten(other, peer.needs, applied_at);
+            let waiting = |row| VecDeque::from([Unconfirmed { row, number: 0, applied_at }]);
+            ledger.unconfirmed.extend(peer.unconfirmed.map(|row| (other, waiting(row))));
         }
         ledger
     }
@@ -67,13 +79,23 @@ impl Ledger {
     /// Notes that the stream has come to this version and this Unix time.
     pub fn advance(&mut self, version: Version, wall_us: u64) {
         self.through = self.through.max(version);
-        let is_old = |&(_, at_us): &(_, u64)| wall_us.abs_diff(at_us) > REMEMBERED_FOR * 1000;
-        while self.blocks.front().is_some_and(is_old) || self.listed_items > MAX_LISTED_ITEMS {
+        let is_old = |at_us: u64| wall_us.abs_diff(at_us) > REMEMBERED_FOR * 1000;
+        while self.blocks.front().is_some_and(|it| is_old(it.1)) || self.listed_items > MAX_LISTED_ITEMS {
             self.forget_oldest();
         }
+        self.forgotten.settle(is_old);
         // The tables would keep the size of their busiest moment.
         if self.blocks.is_empty() {
             (self.blocks, self.by_item) = Default::default();
+        }
+    }
+
+    /// If no block has written the item since it was sighted, the answer still has all of them, so it outlasts what is forgotten
+    /// next. [`Sighting::has`] then no longer holds for other writes.
+    pub fn renew(&self, sighting: &mut Sighting) {
+        let Sighting { key, has, .. } = *sighting;
+        if has >= self.start && self.writes(key).next().is_none_or(|block| block.version <= has) {
+            sighting.has = has.max(self.through);
         }
     }
 
@@ -83,7 +105,8 @@ impl Ledger {
             self.by_item.entry(item).or_default().push_back(number);
         }
         if let Some((to, row)) = block.unconfirmed {
-            self.unconfirmed.entry(to).or_default().push_back((row, number));
+            let applied_at = AppliedAt { version: block.version, wall_us };
+            self.unconfirmed.entry(to).or_default().push_back(Unconfirmed { row, number, applied_at });
         }
         self.listed_items += weight(&block);
         let is_listed = block.items.is_some();
@@ -95,22 +118,22 @@ impl Ledger {
 
     fn confirm(&mut self, to: ShardId, through: u64, version: Version) {
         let mut waiting = self.unconfirmed.remove(&to).unwrap_or_default();
-        let confirmed = waiting.partition_point(|&(row, _)| row <= through);
-        for (_, number) in waiting.drain(..confirmed) {
+        let confirmed = waiting.partition_point(|it| it.row <= through);
+        for Unconfirmed { number, applied_at, .. } in waiting.drain(..confirmed) {
             match number.checked_sub(self.first) {
                 Some(place) => {
                     let (block, _) = &mut self.blocks[place as usize];
                     block.unconfirmed = None;
                     raise(&mut block.needs, to, version);
                 }
-                None => self.raise_forgotten(to, version),
+                None => self.raise_forgotten(to, version, applied_at),
             }
         }
         self.unconfirmed.extend((!waiting.is_empty()).then_some((to, waiting)));
     }
 
     fn forget_oldest(&mut self) {
-        let (block, _) = self.blocks.pop_front().expect("only a block is old, or lists items");
+        let (block, wall_us) = self.blocks.pop_front().expect("only a block is old, or lists items");
         self.first += 1;
         self.start = self.start.max(block.version);
         self.listed_items -= weight(&block);
@@ -120,36 +143,52 @@ impl Ledger {
             }
         }
         if let Some(waiting) = block.unconfirmed.and_then(|(to, _)| self.unconfirmed.get_mut(&to))
-            && waiting.get(1).is_some_and(|&(_, number)| number < self.first)
+            && waiting.len() > MAX_UNCONFIRMED
+            && waiting[1].number < self.first
         {
+            waiting[1].applied_at = waiting[0].applied_at;
             waiting.pop_front();
         }
-        block.needs.into_iter().for_each(|(other, version)| self.raise_forgotten(other, version));
+        let applied_at = AppliedAt { version: block.version, wall_us };
+        block.needs.into_iter().for_each(|(other, needs)| self.raise_forgotten(other, needs, applied_at));
     }
 
-    fn raise_forgotten(&mut self, other: ShardId, version: Version) {
+    fn raise_forgotten(&mut self, other: ShardId, needs: Version, by: AppliedAt) {
         fail::fail_point!("atomic-forgotten-blocks-need-nothing", |_| ());
         if other != self.shard {
-            let place = usize::from(other);
-            self.forgotten_needs.resize(self.forgotten_needs.len().max(place + 1), 0);
-            self.forgotten_needs[place] = self.forgotten_needs[place].max(version);
+            self.forgotten.raise(other, needs, by);
         }
     }
 
     /// Whether the forgotten blocks need anything of any shard.
     #[inline]
     pub(super) fn has_forgotten_needs(&self) -> bool {
-        !self.forgotten_needs.is_empty() || !self.unconfirmed.is_empty()
+        !self.forgotten.is_empty() || !self.unconfirmed.is_empty()
     }
 
     /// What the forgotten blocks need of another shard.
     #[inline]
     pub(super) fn forgotten_needs(&self, other: ShardId) -> Version {
-        let has_unconfirmed = |waiting: &VecDeque<(u64, u64)>| waiting[0].1 < self.first;
-        if !self.unconfirmed.is_empty() && self.unconfirmed.get(&other).is_some_and(has_unconfirmed) {
-            return UNCONFIRMED;
+        if self.has_forgotten_unconfirmed(other, Version::MAX) {
+            UNCONFIRMED
+        } else {
+            self.forgotten.of(other)
         }
-        self.forgotten_needs.get(usize::from(other)).copied().unwrap_or(0)
+    }
+
+    /// The same for the blocks that a state of this version may show.
+    pub(super) fn forgotten_needs_through(&self, version: Version) -> impl Fn(ShardId) -> Version {
+        let needs = self.forgotten.through(version);
+        move |other| match self.has_forgotten_unconfirmed(other, version) {
+            true => UNCONFIRMED,
+            false => needs.get(usize::from(other)).copied().unwrap_or(0),
+        }
+    }
+
+    #[inline]
+    fn has_forgotten_unconfirmed(&self, other: ShardId, through: Version) -> bool {
+        let is_such = |it: &Unconfirmed| it.number < self.first && it.applied_at.version <= through;
+        !self.unconfirmed.is_empty() && self.unconfirmed.get(&other).is_some_and(|all| is_such(&all[0]))
     }
 
     /// How many of the remembered blocks write the item, which may lie on any shard.

@@ -78,7 +78,7 @@ That is 534 cores with the idle machines and an observer. The builds take turns 
 
 ## Five regions, on 534 cores
 
-**This is far below Threadleaf's size**: 280 of these cores are the servers'. The hosts were as busy as in the run on 2,008 cores. [The figures](../docs/scale.md#five-regions-on-534-cores) have both builds' trials.
+**This is far below Threadleaf's size**: 280 of these cores are the servers'. The hosts were as busy as in the run on 2,008 cores. [The figures](../docs/scale.md#five-regions-on-534-cores) are those of 8bc01bd3, and [both builds' trials](#what-the-later-build-gained) are below.
 The table is 8bc01bd3, in the better of its two trials at 240,000 renders a second through 60 proxies.
 
 | Phase | The limit | It took | Half had finished | 90% had | The last | Why the last were last |
@@ -109,6 +109,19 @@ The table is 8bc01bd3, in the better of its two trials at 240,000 renders a seco
 At 240,000 the machines mostly waited. Of a typical round's 8 ms, 3.1 were a ping's time, and 1.6 the follower with its misses. The rest was ticks, beats and queues.
 
 ### What the later build gained
+
+The builds took turns in trials of 12 to 15 s, and each cell is 3f0fbc8e → 8bc01bd3. In the trial marked *none*, one region had only void seconds.
+
+| Clients | Renders/s offered | On time, % | In the worst region, without void seconds | Median, ms | Reads and writes shed, in thousands | Followers' µs for a render | Leaders' µs |
+|---|---|---|---|---|---|---|---|
+| Proxies | 120,000 | **94, 97 → 96, 95** | 95, 99 → 99.93, 96 | 24, 20 → 20, 21 | 0, 0 → 0, 0 | 119, 109 → 122, 120 | 212, 170 → 142, 141 |
+| | 180,000 | **94 → 93** | 97 → 92 | 22 → 22 | 0 → 0 | 83 → 83 | 165 → 124 |
+| | 240,000 | **83, 91 → 83, 91** | none, 94 → 98, 93 | 30, 25 → 28, 26 | 87, 0 → 0, 0 | 69, 69 → 68, 68 | 143, 135 → 107, 105 |
+| | 360,000 | **73 → 76** | 54 → 93 | 34 → 35 | 517 → 0 | 55 → 52 | 110 → 88 |
+| Batching | 300,000 | **93 → 93** | 74 → 75 | 26 → 26 | 277 → 305 | 64 → 64 | 120 → 91 |
+| | 420,000 | **83 → 88** | 38 → 55 | 31 → 28 | 861 → 651 | 53 → 52 | 102 → 83 |
+| | 600,000 | **68 → 77** | 41 → 48 | 49 → 37 | 2,919 → 1,913 | 49 → 45 | 93 → 77 |
+| | 840,000 | **57 → 63** | 45 → 39 | 70 → 54 | 5,519 → 5,037 | 44 → 44 | 82 → 74 |
 
 **Its leaders cost 17% to 33% less up to 360,000 renders a second, and made half as many switches.** In the second turn at 240,000 they cost 105 µs against 135: workers 29 against 45, readers 34 against 50, and the network thread 18 against 16.
 At 840,000, where batches are full anyway, they cost a tenth less. Followers cost the same, within the noise. Through proxies it shed nothing in these trials, and 3f0fbc8e shed in two of its six.

@@ -18,3 +18,7 @@ That is a lack of disk, for which the contract has `OVERLOADED`.
 **Found later.**
 
 - [A leader with a slow disk shed reads that its disk could have served](slow-disk-sheds-reads-in-partition.md)
+
+## For comparison
+
+When two regions came back at once to four busy cores, even the healthy regions shed reads, for up to 20 s of the 30 that are allowed. Data was up to 4.2 s stale, and for 15 s most writes ended in `UNKNOWN`. With a second cluster on the same disk, the shedding once lasted 39 s.

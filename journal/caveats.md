@@ -29,3 +29,34 @@ An independent reading of the documents listed 35 places that narrow a promise. 
 | `--may-stop` ignores a region's last follower. | The contract speaks only of shards. |
 | Erasure leaves out backups and quarantined copies. | The contract says that backups keep data, and promise 9 that no last copy is deleted. |
 | A follower's key can do much. | See [its limits](limits-of-a-followers-key.md). |
+
+## A second reading
+
+Another independent reading, of commit 1d5d46e6, listed 20 contradictions, and the promises that had got weaker since d8c3579b. *No test* means that the limit is open, and is only among [the suspicions](open-suspicions.md).
+
+| What it found | Verdict |
+|---|---|
+| Promise 4 allows `OVERLOADED` for 30 s, and slow syncs break promises 4 and 6. | The contract allows the first, and the second is a known issue. Shedding beyond 30 s has no test. |
+| With `survive = "node"`, a destroyed home loses writes. | A known issue that cannot be prevented |
+| Not every render is within 100 ms. | Marked as broken in the list of promises, and a limit in the README |
+| No page promised that 99% of `ATOMIC` reads are answered, or named the role for scans. The glossary counted ten promises. The pages disagreed on a region that is cut off during a load, on what is shed first, on reads that wait for a block, and on Rust's deadlines. | The wording is corrected. |
+| `ATOMIC` reads, dependent pipelines, long lines of blocks and wide rounds through a proxy are refused with no fault. Pipelined plain blocks become isolated. | Known issues |
+| A command can take over 5 s. | No test |
+| A region that is cut off refuses more than promise 7 allows. | A known issue for the proxy. Other connections and scans have no test. |
+| Replies, patches, blocks and `LINK.REPLACE` have limits that the contract lacks. | A known issue. The limit on unfinished purges has no expected failure. |
+| Old disks can serve although a witness survives, also with `--forget-after`. `--stopped` can serve data from before a load. | Known issues that cannot be prevented |
+| An undo can exceed a `LIMIT`. | A known issue |
+| An undo could expire a link that was written meanwhile. Plain blocks piled up behind a lock with no limit. A block that waited for a recovered shard could misjudge a link. | Fixed in format 14 |
+| A restore can give a value that the cluster never had. | [The contract leaves no other.](bugs/restore-makes-late-write-that-found-nothing.md) |
+| The page of promises said that every shortfall is a known issue. | It now also points to those that have no test. |
+| An upgrade started every follower cold. | That was the upgrade to the first release that saves caches. A new pod still starts cold by default, as the chart's page says. |
+| A single write can wait for an isolated block, and a busy follower delays reads by some milliseconds. | The contract allows both. |
+| Rebooted voters wait for a leader that is being removed, and a new seat for the catalog. | Promise 6 counts a restarted voter as lost, and either node may be the only witness of old disks. |
+| A recovery from before the finalising could freeze the cluster config. | That concerned format 12, in which no node serves. |
+| A made-up position in the feed shows no loss. | Part of the known issue of old disks with no witness |
+| Purged data could stay in a saved cache. | [Fixed](bugs/purged-data-outlives-deadline.md), except in a folder of a container's host, which has no test |
+| `--forget-after` can leave two voters. A client with floors has plans refused. In Rust, a write that was cut short can follow its session's next. A large store restarts slowly. The chart lets two leaders be evicted together. | No test |
+| Other programs' use of the CPU could halt a leader's writes. | Fixed |
+| `liana verify` lets a purge delete a link whose write overlaps it. | The contract spares only the links that are added after the purge's acknowledgment. |
+| There is no rolling upgrade from format 11, and an import refuses fields named `ttl_ms` or `version` until told whose they are. | Both are steps of an upgrade in the changelog. |
+| Link types cannot be altered or dropped, and a bulk load closes the cluster. | Not built, and limits in the README |

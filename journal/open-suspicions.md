@@ -56,6 +56,13 @@ Each falls short of a promise.
 - In the Rust client, a write that was cut short [can take effect after its session's next](../clients/rust/README.md). The other clients wait for it.
 - A client that has floors [gets its plans refused](../docs/use/hedging.md) if they read a shard that is stuck.
 - A leader with a large store [replays its log for up to 23 s](../docs/operate/runbook.md) after a crash, and a shard that needs it takes no writes meanwhile.
+- In a partition, a connection with over 8 MiB of unanswered writes [can be answered after 5 s](../docs/reference/fault-model.md#in-a-network-partition).
+- A region that is cut off can [refuse items that promises 2 and 8 do not forbid](../docs/reference/fault-model.md#in-a-network-partition): to a connection that has seen over a million, or whose follower is short of memory, and to every HTTP connection. A client with floors [is refused a whole slot](../docs/use/hedging.md). Only the proxy's case is a known issue.
+- A scan has no option, and yet [waits in a region that is cut off, and is exempt from promise 8](../docs/reference/protocol.md#scans). The contract demands that it has every acknowledged item, and excepts it from neither promise.
+- A shard [refuses a purge beyond 16,384 unfinished ones](../docs/use/deleting.md). The contract has no such limit.
+- A saved cache in a folder of a container's host [outlives the deadline for purged data](../docs/use/deleting.md#when-the-bytes-are-gone), until a node next runs with that folder.
+- An undo that is interrupted can [leave a link of an id that was purged just then](../docs/operate/backups.md#undoing), until it is run again.
+- With `--forget-after`, a shard can be left with two voters, and then [takes no writes while one is down](../docs/operate/runbook.md#forgotten-nodes), even if the forgotten leader has returned.
 - The chart's stand-ins [let two leaders be evicted together](../docs/operate/install.md) for about five seconds.
 
 ## On starved hosts in five regions

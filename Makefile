@@ -100,11 +100,9 @@ step-doctests:
 step-without-proofs:
 	LIANA_PROOF=none cargo nextest run $(CARGO_FLAGS) --profile without-proofs -- $(addprefix --skip ,$(LEFT_OUT))
 
-# Damage seed 298 shows a known issue, and runs as its expected failure.
 step-seeds:
 	target/release/liana-sim --seeds 0..2000
-	target/release/liana-sim --damage --seeds 0..298
-	target/release/liana-sim --damage --seeds 299..500
+	target/release/liana-sim --damage --seeds 0..500
 
 step-assertions:
 	scripts/test/assertions.sh --seeds 0..200

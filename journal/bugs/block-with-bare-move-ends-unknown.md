@@ -11,4 +11,4 @@ That rule is [older](suspended-former-primary-acknowledges-retype.md) than those
 
 **The fix to try.** Hold the reply until the destination has the write that replaced the data, and then acknowledge it. Nothing has been tried.
 
-**Test.** `a_block_that_retypes_and_rewrites_an_unrepaired_link_is_acknowledged` replays the seed as an expected failure, and `make test` runs the other 499. Any change can shift a seed, so the bug still needs a story of its own.
+**Test.** `a_block_that_retypes_and_rewrites_an_unrepaired_link_is_acknowledged` is an expected failure.

@@ -411,6 +411,26 @@ fn a_block_that_retypes_many_lost_links_is_acknowledged() -> Checked {
     cluster.audit()
 }
 
+/// The block's own later writes have taken the data away before the other shard can ask for it.
+#[test]
+#[ignore = "a known issue"]
+fn a_block_that_retypes_and_rewrites_an_unrepaired_link_is_acknowledged() -> Checked {
+    in_each_format(|format| {
+        let (mut cluster, link) = lost_links_in(in_format(format, voter_and_learner()), 2)?;
+        cluster.clients.allow_failures();
+        let add = |at, data: String| link(at, LIKES, LinkEdit::Add { time: None, data: data.into() });
+        let retype = |at, old, new| link(at, old, LinkEdit::Retype(new));
+        let rewrite = block([retype(0, FRIEND, LIKES), add(0, "later".into())]);
+        let there_and_back =
+            block([retype(1, FRIEND, LIKES), add(1, "y".repeat(1000)), retype(1, LIKES, FRIEND)]);
+        for operation in [rewrite, there_and_back] {
+            let (_, command) = send_once(&mut cluster, operation);
+            assert_eq!(cluster.reply(command)?.code(), None, "the defect: the block is not acknowledged");
+        }
+        cluster.audit()
+    })
+}
+
 #[test]
 fn many_retypes_whose_data_is_gone_from_both_shards_hold_up_no_later_write() -> Checked {
     let (mut cluster, link) = lost_links(150)?;

@@ -85,11 +85,3 @@ fn damage_seeds_that_once_failed_pass() -> Checked {
     .into_iter()
     .try_for_each(|seed| simulate_damage(seed, false).map(drop))
 }
-
-/// `make test` leaves this seed out of its run of damage seeds. Once a change has shifted it, put it back there.
-#[test]
-#[ignore = "a known issue"]
-fn a_block_that_retypes_and_rewrites_an_unrepaired_link_is_acknowledged() {
-    let failure = simulate_damage(298, false).err();
-    assert!(failure.is_none(), "the defect: {failure:?}");
-}

@@ -1,6 +1,6 @@
 # `liana check --repair` brought back a link whose acknowledged delete had survived on one side
 
-**Status: fixed** where only one of the two shards was recovered, and in format 14 where both were, from intact copies. [The rest is open](../../docs/known-issues.md). Three more gaps [were found later](repair-distrusts-good-evidence.md).
+**Status: fixed** where only one of the two shards was recovered, and in format 14 where both were, from intact copies. In the other cases [the repair no longer guesses](repair-guesses.md). Three more gaps [were found later](repair-distrusts-good-evidence.md).
 
 **Who found it.** The runbook admitted it, and an independent reading of the documents counted it as a wrong answer.
 
@@ -37,7 +37,7 @@ A copy that has diverged counts as having ended where it did so, since the other
 The same rule decides between two values, where the later `TIME` used to win. The link still stays if a copy was damaged, or the two differ in a bulk load: a salvaged copy's missing rows and cursors prove nothing, and we have not tried to trust its readable parts.
 By reading, two copies that are both from between an earlier recovery and its repair can be misjudged, since the config counts them as repaired.
 
-**Tests.** `a_repair_keeps_a_link_deleted_although_both_of_its_shards_have_been_recovered` was the expected failure, and now has deletes and adds that either shard orders, in one recovery and in two. `a_repair_deletes_no_link_whose_add_came_between_two_recoveries` has the version's condition. `so_it_does_if_the_links_list_has_been_written_since` and `a_repair_keeps_what_the_later_of_two_recovered_copies_has_written` failed without the link's own version. `so_it_does_if_the_copy_that_has_the_delete_is_damaged_elsewhere` is expected to fail.
+**Tests.** `a_repair_keeps_a_link_deleted_although_both_of_its_shards_have_been_recovered` was the expected failure, and now has deletes and adds that either shard orders, in one recovery and in two. `a_repair_deletes_no_link_whose_add_came_between_two_recoveries` has the version's condition. `so_it_does_if_the_links_list_has_been_written_since` and `a_repair_keeps_what_the_later_of_two_recovered_copies_has_written` failed without the link's own version. `so_it_does_if_the_copy_that_has_the_delete_is_damaged_elsewhere` failed until [the repair stopped guessing](repair-guesses.md).
 
 **Cost.** A row, an option of `SHARD.HISTORY` and its outcome in format 14. A recovery reads every cursor. A repair asks two questions for each pair of recovered shards, and one for each link that may give way.
 
@@ -51,7 +51,7 @@ It needs the recovered shard to order the link, since its cursor would otherwise
 **Fix.** The shard that was not recovered prevails only by a write that the recovered one has lost. Its cursor now keeps the last delivery of the sender's previous history.
 
 - If the recovered copy has come as far, it has lost no delivery, and its link stays. That is the case when disks are restored together, and only some shards are found out.
-- Otherwise the repair reads the receiver's [feed](../../tools/data/src/check/lost_deliveries.rs) backwards, in windows that double, until it meets the mark of a delivery that the sender has kept. Deliveries come in order, so the feed has every lost one from there on. A link that none of them has changed stays.
+- Otherwise the repair reads the receiver's [feed](../../tools/data/src/check/feed_changes.rs) backwards, in windows that double, until it meets the mark of a delivery that the sender has kept. Deliveries come in order, so the feed has every lost one from there on. A link that none of them has changed stays.
 
 Neither rule asks a clock, and neither deletes a link, so an error in them cannot lose one.
 
@@ -62,8 +62,8 @@ Neither rule asks a clock, and neither deletes a link, so an error in them canno
 | To keep every link whose delete no feed shows | That brings the first bug back after any recovery from a disk that is older than the feed. |
 | To make every delivery name the one before, and so expose the loss | The sender would store a row for each destination, and write it for nearly every inverse write. |
 
-**What stays.** If the feed does not reach back so far, the two shards hold the same links as after a lost delete, and the repair deletes the link. So it does after damage, and in format 13. It now prints all of the link's data.
+**What stayed.** If the feed did not reach back so far, the two shards held the same links as after a lost delete, and the repair deleted the link. So it did after damage, and in format 13.
 
-**Tests.** `a_repair_keeps_the_last_side_of_a_link_that_the_other_shard_has_lost_unnoticed` and `so_it_does_if_the_recovered_shard_has_lost_later_writes_to_that_shard` failed without the fix. `so_it_does_if_no_feed_shows_what_those_were` is expected to fail.
+**Tests.** `a_repair_keeps_the_last_side_of_a_link_that_the_other_shard_has_lost_unnoticed` and `so_it_does_if_the_recovered_shard_has_lost_later_writes_to_that_shard` failed without the fix. `so_it_does_if_no_feed_shows_what_those_were` failed until [the repair stopped guessing](repair-guesses.md).
 
 **Cost.** A position in a cursor's row after its source's recovery, and two options of `SHARD.HISTORY`, in format 14. A repair reads the feed since the loss once for each pair of shards that differ, and holds about 30 bytes for each link between them that it has changed. That was not timed on a large feed.

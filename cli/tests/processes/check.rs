@@ -114,7 +114,7 @@ fn a_repair_keeps_what_a_client_writes_after_the_check_has_looked() {
     let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing");
 
     let address = overtaking_each_add(env.address(), "LINK.DEL 905 likes 906");
-    env.run(&format!("check --repair --connect {address}"));
+    env.run(&format!("check --repair --guess --connect {address}"));
     for list in ["905 likes", "906 fans"] {
         assert_eq!(dev.client("a").call::<(u64, u64)>(&format!("LINK.COUNT {list} FRESH")).1, 0);
     }
@@ -139,7 +139,7 @@ fn a_repair_mends_a_link_between_two_lists_that_keep_changing() {
         commands
     };
     let address = editing_proxy(env.address(), change_both_lists, |replies| replies);
-    assert!(env.run(&format!("check --repair --connect {address}")).contains("inverse repaired"));
+    assert!(env.run(&format!("check --repair --guess --connect {address}")).contains("inverse repaired"));
     env.run(&format!("check --connect {}", env.address()));
 }
 
@@ -161,7 +161,7 @@ fn a_repair_does_not_bring_back_a_deleted_link_whichever_side_it_lacked() {
         dev = start();
 
         let address = overtaking_each_add(env.address(), format!("LINK.DEL 905 likes {other}").leak());
-        env.run(&format!("check --repair --connect {address}"));
+        env.run(&format!("check --repair --guess --connect {address}"));
         for list in ["905 likes".to_owned(), format!("{other} fans")] {
             assert_eq!(dev.client("a").call::<(u64, u64)>(&format!("LINK.COUNT {list} FRESH")).1, 0);
         }
@@ -185,12 +185,28 @@ fn cluster_with_a_link_that_lacks_its_saved_side(env: &TestEnv) -> DevCluster<'_
 }
 
 #[test]
+fn a_repair_leaves_a_link_alone_if_no_recovery_explains_its_missing_side() {
+    let env = TestEnv::new();
+    let dev = cluster_with_a_link_that_lacks_its_saved_side(&env);
+    let counts = || {
+        ["905 likes", "906 fans"]
+            .map(|list| dev.client("a").call::<(u64, u64)>(&format!("LINK.COUNT {list} FRESH")))
+    };
+    let (before, repair) = (counts(), format!("check --repair --connect {}", env.address()));
+    assert!(env.run_failing(&repair).contains("undecided: (905, likes, 906)"));
+    assert_eq!(counts(), before);
+    dev.client("a").write_with_retries("LINK.DEL 905 likes 906");
+    env.run(&repair);
+    assert_eq!(counts().map(|(_, count)| count), [0, 0]);
+}
+
+#[test]
 fn a_backup_fails_while_a_link_lacks_the_side_that_would_be_saved() {
     let env = TestEnv::new();
     let _dev = cluster_with_a_link_that_lacks_its_saved_side(&env);
     let backup = format!("backup backup --connect {}", env.address());
     assert!(env.run_failing(&backup).contains("liana check --repair"));
-    env.run(&format!("check --repair --connect {}", env.address()));
+    env.run(&format!("check --repair --guess --connect {}", env.address()));
     assert!(env.run(&backup).contains("and 1 links"));
 }
 
@@ -250,7 +266,7 @@ fn a_repair_does_not_save_a_link_from_a_purge_that_has_yet_to_delete_it() {
         let list = format!("{id} {kind}");
         db.write_all((0..900).map(|id2| format!("LINK.ADD {list} {id2}")));
         db.write_all([format!("LINK.CLEAR {list}"), format!("SHARD.PAUSE {shard} 30000")]);
-        env.run(&format!("check --repair --connect {}", env.address()));
+        env.run(&format!("check --repair --guess --connect {}", env.address()));
         db.write(&format!("SHARD.PAUSE {shard} 0"));
         for list in ["905 likes".to_owned(), format!("{other} fans")] {
             eventually("the link is purged", || {

@@ -353,7 +353,6 @@ fn so_it_does_if_the_links_list_has_been_written_since() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn so_it_does_if_the_copy_that_has_the_delete_is_damaged_elsewhere() {
     let env = TestEnv::new();
     let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[("LIANA_RAFT_LOG_SIZE", "1KiB")]);
@@ -378,9 +377,14 @@ fn so_it_does_if_the_copy_that_has_the_delete_is_damaged_elsewhere() {
     });
     succeeds(from_runbook(&env, "liana recover --all --accept-loss", &[]));
     await_status(&env, "The cluster is healthy");
-    succeeds(from_runbook(&env, "liana check --repair", &[]));
+    let output = fails(from_runbook(&env, "liana check --repair", &[]));
     let (_, _, links): List = db.call(&format!("LINK.GET {link} FRESH"));
-    assert!(links.is_empty(), "the defect: the repair has brought the link back");
+    assert!(links.is_empty(), "the repair has brought the link back");
+    assert!(output.contains("undecided: ") && output.contains(&format!("({}, likes", kept[0])), "{output}");
+
+    db.write_with_retries(&format!("LINK.DEL {link}"));
+    succeeds(from_runbook(&env, "liana check --repair", &[]));
+    assert!(db.call::<List>(&format!("LINK.GET {link} FRESH")).2.is_empty());
 }
 
 /// The first shard, which orders the links, has their deletes, and the second has lost those.
@@ -500,11 +504,61 @@ fn so_it_does_if_the_recovered_shard_has_lost_later_writes_to_that_shard() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn so_it_does_if_no_feed_shows_what_those_were() {
-    let (counts, output) = repair_after_an_unnoticed_loss(&[("LIANA_FEED_AGE", "0")], lose_a_delete);
-    assert!(counts[1] == 0 && output.contains(&"long".repeat(20)), "{output}");
-    assert_eq!(counts[0], 1, "the defect: the repair has deleted the link's last side");
+    let (counts, _) =
+        repair_after_an_unnoticed_loss(&[("LIANA_FEED_AGE", "0")], |env, dev, leader, write| {
+            lose_a_delete(env, dev, leader, write);
+            // Both links now look like a lost delete, and the second run shows that the first has changed neither.
+            for _ in 0..2 {
+                let output = fails(from_runbook(env, "liana check --repair", &[]));
+                let is_whole =
+                    |line: &&str| line.starts_with("undecided: ") && line.contains(&"long".repeat(20));
+                assert_eq!(output.lines().filter(is_whole).count(), 2, "{output}");
+            }
+            write("ADD", 0);
+            write("DEL", 1);
+        });
+    assert_eq!(counts, [1, 0]);
+}
+
+/// The shard alone is recovered twice, and only the second time loses a write. Its link is not taken for one that the other has lost.
+#[test]
+fn a_repair_repeats_a_delete_that_the_second_of_two_recoveries_has_lost() {
+    let env = TestEnv::new();
+    let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[]);
+    dev.client("a").call::<()>("LINK.DEFINE likes INVERSE liked_by");
+    let link = format!("{} likes {}", lost[0], partner(lost[0], &kept, true));
+    dev.client("a").write(&format!("LINK.ADD {link}"));
+    env.run(&format!("recover --restored --shard 1 --accept-loss --connect {}", env.address()));
+    await_status(&env, "The cluster is healthy");
+    lose_write_and_recover(&env, &dev, &leader, &format!("LINK.DEL {link}"));
+    succeeds(from_runbook(&env, "liana check --repair", &[]));
+    assert!(dev.client("a").call::<List>(&format!("LINK.GET {link} FRESH")).2.is_empty());
+}
+
+fn lose_write_and_recover(env: &TestEnv, dev: &DevCluster, leader: &str, write: &str) {
+    replace_disks(dev, &[leader], take_disk_snapshot);
+    dev.client("a").write_with_retries(write);
+    lose_writes_since_snapshot(env, dev, leader);
+    succeeds(from_runbook(env, "liana recover --all --accept-loss", &[]));
+    await_status(env, "The cluster is healthy");
+}
+
+/// The first recovery makes one copy the outdated one. That shard alone then keeps a delete from the list which lacks the lost add.
+#[test]
+fn a_repair_brings_back_no_link_whose_delete_came_between_two_recoveries() {
+    let env = TestEnv::new();
+    let (dev, [second, first], leader) = start_two_lone_shards(&env, &[]);
+    let other_leader = dev.client("a").call::<(u64, String, String)>(&format!("LOCATE {}", second[0])).2;
+    dev.client("a").call::<()>("LINK.DEFINE likes INVERSE liked_by");
+    let deleted = partner(first[0], &second, true);
+    let added = partner(first[0], &Vec::from_iter(second.iter().copied().filter(|&id| id != deleted)), true);
+    dev.client("a").write(&format!("LINK.ADD {} likes {deleted}", first[0]));
+    lose_write_and_recover(&env, &dev, &leader, &format!("LINK.ADD {} likes {added}", first[0]));
+    lose_write_and_recover(&env, &dev, &other_leader, &format!("LINK.DEL {} likes {deleted}", first[0]));
+    succeeds(from_runbook(&env, "liana check --repair", &[]));
+    let (_, _, links): List = dev.client("a").call(&format!("LINK.RANGE {} likes 0 9 FRESH", first[0]));
+    assert_eq!(Vec::from_iter(links.iter().map(|link| link.0)), [added]);
 }
 
 /// The first recovery makes one copy the outdated one, but that shard alone then keeps a later add.

@@ -84,6 +84,11 @@ impl HistoryId {
         self.raised_to_count(self.count().wrapping_sub(1))
     }
 
+    /// How many recoveries have followed an earlier history of the same shard.
+    pub fn recoveries_since(self, earlier: HistoryId) -> u8 {
+        self.count().wrapping_sub(earlier.count())
+    }
+
     /// How many more recoveries a lower sibling counts.
     fn recoveries_missed(self, lower: HistoryId) -> Option<u8> {
         let missed = lower.count().wrapping_sub(self.count());

@@ -57,13 +57,18 @@ impl Survivor {
             None => Relation::Reached,
         };
         match relation {
-            _ if self.load.is_none() || self.load != other.load => None,
+            _ if !self.has_load_of(other) => None,
             Relation::Reached => Some(Outdated { is_ordering: false, end: other.end.version }),
             Relation::NotReached | Relation::Diverged => {
                 Some(Outdated { is_ordering: true, end: self.last_shared(own, other) })
             }
             Relation::Obsolete | Relation::Forgotten => None,
         }
+    }
+
+    /// Whether both copies have the whole of the same bulk load.
+    pub fn has_load_of(&self, other: &Survivor) -> bool {
+        self.load.is_some() && self.load == other.load
     }
 
     /// If an earlier recovery has lost the delivery, nothing shows whether this copy is from after its repair.

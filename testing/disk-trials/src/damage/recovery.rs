@@ -147,7 +147,7 @@ pub fn accept_losses(
             loader.ledger.record_unacknowledged(other, *found);
         }
     }
-    let repair = cluster.run_connected("check --repair")?;
+    let repair = cluster.run_connected("check --repair --guess")?;
     cluster.trial.note(format!("{}{}", repair.stdout, repair.stderr));
     Ok(if lost.is_empty() { RecoveryOutcome::RecoveredWhole } else { RecoveryOutcome::RecoveredWithLoss })
 }

@@ -94,16 +94,19 @@ impl Recoveries {
         self.config.shards().filter(|&shard| self.awaits_repair(shard))
     }
 
-    /// Whether this list's side of a link is right, if the side of `other` differs. Every write of a link reaches both sides before it is
-    /// acknowledged. So a shard that has lost nothing is at least as new as a recovered one, once the outboxes have drained.
-    pub fn prevails(&self, (id, kind): (Id, &str), other: Id, catalog: &Catalog) -> bool {
+    /// Whether a recovery may have left the list outdated, and no repair has seen it since.
+    pub fn may_have_lost(&self, id: Id, kind: &str, catalog: &Catalog) -> bool {
         let shard = self.config.shard_of(id);
         let has_seen = |kind: LinkType| {
             self.config.last_repair().has_seen(kind.id, catalog.name_if_below_reserve(kind.id))
         };
-        let is_covered =
-            !self.histories.contains_key(&shard) || catalog.find(kind.as_bytes()).is_some_and(has_seen);
-        is_covered && !self.awaits_repair(shard) && self.awaits_repair(self.config.shard_of(other))
+        self.awaits_repair(shard)
+            || (self.histories.contains_key(&shard) && !catalog.find(kind.as_bytes()).is_some_and(has_seen))
+    }
+
+    /// The shard's history, if a recovery has begun it.
+    pub fn history(&self, shard: ShardId) -> HistoryId {
+        self.histories.get(&shard).copied().unwrap_or_default()
     }
 
     /// The shard that holds the id.
@@ -119,7 +122,7 @@ impl Recoveries {
 
     /// Whether the shard has been recovered since the last repair began.
     pub fn awaits_repair(&self, shard: ShardId) -> bool {
-        self.config.awaits_repair(shard, self.histories.get(&shard).copied().unwrap_or_default())
+        self.config.awaits_repair(shard, self.history(shard))
     }
 }
 

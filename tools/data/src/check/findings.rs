@@ -14,6 +14,8 @@ pub struct Findings<'p> {
     not_compared: Cell<u64>,
     false_alarms: Cell<u64>,
     repaired: Cell<u64>,
+    /// These are among the differences.
+    undecided: Cell<u64>,
     /// The nodes that did not answer. The check does not wait for them again.
     pub unreachable: RefCell<BTreeSet<String>>,
 }
@@ -26,6 +28,7 @@ impl<'p> Findings<'p> {
             not_compared: Cell::new(0),
             false_alarms: Cell::new(0),
             repaired: Cell::new(0),
+            undecided: Cell::new(0),
             unreachable: RefCell::default(),
         }
     }
@@ -39,6 +42,12 @@ impl<'p> Findings<'p> {
     pub fn report_repair(&self, what: String) {
         self.repaired.update(|count| count + 1);
         self.progress.bar.suspend(|| println!("{what}"));
+    }
+
+    /// Reports a link that a repair has left as it was, since nothing shows which side is right.
+    pub fn report_undecided(&self, what: String) {
+        self.undecided.update(|count| count + 1);
+        self.report_difference(format!("undecided: {what}"));
     }
 
     /// How many findings make the check fail.
@@ -67,6 +76,13 @@ impl<'p> Findings<'p> {
         }
         if self.repaired.get() > 0 {
             println!("Links that were repaired: {}", self.repaired.get());
+        }
+        if self.undecided.get() > 0 {
+            println!(
+                "Links that were left as they are, since nothing shows which side is right: {}\n\
+                 Decide each with LINK.ADD or LINK.DEL, and run this again. With --guess, it takes the likelier side of the rest.",
+                self.undecided.get()
+            );
         }
         self.ensure_none()?;
         println!("No differences{}", if self.repaired.get() > 0 { " remain" } else { "" });

@@ -17,7 +17,6 @@ use anyhow::Result;
 use futures_util::future::{try_join, try_join_all};
 use liana_admin::recover::Recoveries;
 use liana_client::{Count, Error, Link, Session, item};
-use liana_model::catalog::Catalog;
 use redis::{Value, cmd};
 
 use super::findings::Findings;
@@ -46,6 +45,8 @@ enum Verdict {
 pub struct Repairs<'r> {
     pub conditions: ConditionArgs,
     pub survivors: &'r Survivors,
+    /// The operator has asked for the likelier side of a link that is undecided.
+    pub may_guess: bool,
 }
 
 /// Decides about every suspect, and reports it, or repairs it if `repairs` is set.
@@ -103,7 +104,7 @@ pub async fn confirm_suspects(
 async fn repair_all(
     cluster: &Cluster,
     mut links: Vec<(LinkPair, Vec<Reading>)>,
-    Repairs { conditions, survivors }: Repairs<'_>,
+    Repairs { conditions, survivors, may_guess }: Repairs<'_>,
     findings: &Findings<'_>,
 ) -> Result<()> {
     for _ in 0..MAX_REPAIRS {
@@ -114,18 +115,18 @@ async fn repair_all(
         drain_outboxes(cluster, &links).await?;
         try_join_all(links.chunks_mut(PAIRS_PER_READ).map(|chunk| read_both_sides(cluster, chunk))).await?;
         let recoveries = &Recoveries::fetch(&cluster.client).await?;
-        let differences = links.iter().filter_map(|(pair, readings)| {
-            let [first, second] = values(readings.last()?);
-            (first != second).then_some(Difference { pair, has_link: [first.is_some(), second.is_some()] })
-        });
-        let later_sides = survivors.later_sides(cluster, differences, recoveries).await?;
+        let differences = Vec::from_iter(links.iter().filter_map(|(pair, readings)| {
+            let reading = readings.last()?;
+            let [first, second] = values(reading);
+            let list_versions = reading.each_ref().map(|(list, _)| list.version);
+            let has_link = [first.is_some(), second.is_some()];
+            (first != second).then_some(Difference { pair, has_link, list_versions })
+        }));
+        let right_sides = survivors.right_sides(cluster, &differences, recoveries).await?;
         let repairs = links.iter().zip(watches).map(|((pair, readings), watches)| {
             let reading = &readings[readings.len() - 1];
-            let kept = later_sides
-                .get(pair)
-                .copied()
-                .unwrap_or_else(|| side_to_keep(pair, reading, recoveries, &survivors.catalog));
-            repair(cluster, pair, reading, kept, watches, findings)
+            let guess = || may_guess.then(|| guess(survivors.unrecovered_side(pair, recoveries), reading));
+            repair(cluster, pair, reading, right_sides.get(pair).copied().or_else(guess), watches, findings)
         });
         let mut are_settled = try_join_all(repairs).await?.into_iter();
         links.retain(|_| are_settled.next() == Some(false));
@@ -151,18 +152,11 @@ async fn watch(cluster: &Cluster, pair: &LinkPair, conditions: ConditionArgs) ->
     ))
 }
 
-/// For a link of which the copies show nothing. If only one side has been recovered, the other is right. Otherwise, keeping the link is
-/// the choice that destroys nothing. If both sides exist, the side with the later time is kept.
-fn side_to_keep(
-    LinkPair(lists): &LinkPair,
-    reading: &Reading,
-    recoveries: &Recoveries,
-    catalog: &Catalog,
-) -> usize {
-    let prevails =
-        |&side: &usize| recoveries.prevails((lists[side].0, &lists[side].1), lists[1 - side].0, catalog);
+/// If only one side has been recovered, the other is likely to be right. Otherwise, keeping the link is the choice that destroys
+/// nothing. If both sides exist, the side with the later time is kept.
+fn guess(unrecovered_side: Option<usize>, reading: &Reading) -> usize {
     let [first, second] = values(reading).map(|value| value.map(|(time, _)| time));
-    (0..2).find(prevails).unwrap_or(usize::from(second >= first))
+    unrecovered_side.unwrap_or(usize::from(second >= first))
 }
 
 /// Adds or deletes the link, which writes both sides. Returns false if a watch has ended, so that it needs another look.
@@ -170,7 +164,7 @@ async fn repair(
     cluster: &Cluster,
     pair @ LinkPair(lists): &LinkPair,
     reading: &Reading,
-    kept: usize,
+    kept: Option<usize>,
     watches: Option<[u64; 2]>,
     findings: &Findings<'_>,
 ) -> Result<bool> {
@@ -179,6 +173,10 @@ async fn repair(
         findings.count_false_alarm();
         return Ok(true);
     }
+    let Some(kept) = kept else {
+        findings.report_undecided(describe_upto(pair, reading, usize::MAX));
+        return Ok(true);
+    };
     let (written, what) = match &reading[kept].1 {
         Some(link) => {
             let (id1, kind) = &lists[kept];

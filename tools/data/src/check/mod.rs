@@ -8,9 +8,9 @@
 //!    at different moments and a write may be half done. `inverses` reads the suspects again and decides.
 
 mod counts;
+mod feed_changes;
 mod findings;
 mod inverses;
-mod lost_deliveries;
 mod matcher;
 mod replicas;
 mod survivors;
@@ -38,6 +38,9 @@ pub struct Args {
     /// Rewrite each link whose inverse is missing or different, which can happen after `liana recover`
     #[arg(long)]
     repair: bool,
+    /// Where nothing shows which side of a link is right, go by the shard that was not recovered, or else keep the link
+    #[arg(long, requires = "repair")]
+    guess: bool,
     #[command(flatten)]
     conditions: ConditionArgs,
     #[command(flatten)]
@@ -60,7 +63,11 @@ pub fn run(args: Args) -> Result<()> {
             Some(repair) => Some(Survivors::new(cluster, repair.catalog().clone()).await?),
             None => None,
         };
-        let repairs = survivors.as_ref().map(|survivors| Repairs { conditions: args.conditions, survivors });
+        let repairs = survivors.as_ref().map(|survivors| Repairs {
+            conditions: args.conditions,
+            survivors,
+            may_guess: args.guess,
+        });
         let (matcher, rows) = compare(cluster, &findings, &progress).await?;
         // The links can agree although some replica is down.
         let other_findings = findings.count();

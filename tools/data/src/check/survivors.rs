@@ -1,7 +1,10 @@
-//! Asks a link's two shards whose copy had more of its writes, after a recovery of the shard that orders them.
+//! Decides which of a link's two sides is right, by what its shards have kept of their recoveries.
+//!
+//! A side is deleted or overwritten only on proof that the other has a later write of the link. A missing side also needs that proof,
+//! unless its shard alone has been recovered, and nothing shows a loss of the other. Any other link stays undecided.
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -9,11 +12,11 @@ use liana_admin::recover::Recoveries;
 use liana_client::Version;
 use liana_model::Key;
 use liana_model::catalog::Catalog;
-use liana_model::history::HistoryId;
+use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::survivor::{Outdated, Survivor};
 use redis::{Value, cmd};
 
-use super::lost_deliveries::{ChangedLinks, changed_links};
+use super::feed_changes::{Side, deleted_since_recovery, delivered_since};
 use super::matcher::LinkPair;
 use crate::cluster::{Cluster, Shard};
 
@@ -23,24 +26,29 @@ const CONCURRENT_QUESTIONS: usize = 64;
 pub struct Difference<'p> {
     pub pair: &'p LinkPair,
     pub has_link: [bool; 2],
+    pub list_versions: [Version; 2],
 }
 
-/// What a repair has learnt of the recovered copies.
+/// What a repair has learnt of the recovered copies. It has many rounds, and a feed takes long to read.
 pub struct Survivors {
     before_scan: Recoveries,
-    pub catalog: Catalog,
-    /// By the shard that orders a link, and the other. A repair has many rounds, and a feed takes long to read.
+    catalog: Catalog,
+    /// By the shard that orders a link, and the other.
     evidence: RefCell<HashMap<[Shard; 2], Evidence>>,
+    /// What each shard has deleted since its recovery, if its feed shows that.
+    deleted: RefCell<HashMap<Shard, Option<HashSet<Side>>>>,
 }
 
 enum Evidence {
     None,
-    /// Both shards have been recovered, and this copy lacked some of the other's writes.
-    Outdated(Outdated),
+    /// Only the receiving shard has been recovered, from an intact copy. Its cursor refuses a write of an ordering shard that is behind.
+    ReceiverIsIntact,
     /// Only the ordering shard has been recovered, and it has kept all that it had delivered.
     NothingLost,
-    /// Only the ordering shard has been recovered, and it has lost deliveries, which changed at most these links.
-    Lost(ChangedLinks),
+    /// Only the ordering shard has been recovered, from a copy that ended here. The deliveries that it has lost changed at most these sides.
+    Lost(ShardPosition, HashMap<Side, Version>),
+    /// Both shards have been recovered. This copy, which ended here, lacked some of the other's writes.
+    Outdated(Outdated, ShardPosition),
 }
 
 impl Survivors {
@@ -50,78 +58,161 @@ impl Survivors {
             before_scan: Recoveries::fetch(&cluster.client).await?,
             catalog,
             evidence: RefCell::default(),
+            deleted: RefCell::default(),
         })
     }
 
-    /// Returns the side to keep, for each link of which the copies show it.
-    pub async fn later_sides<'p>(
+    /// Returns the side to keep, for each link that can be decided.
+    pub async fn right_sides<'p>(
         &self,
         cluster: &Cluster,
-        links: impl Iterator<Item = Difference<'p>>,
+        links: &[Difference<'p>],
         now: &Recoveries,
-    ) -> Result<HashMap<LinkPair, usize>> {
-        let shards_of = |pair @ LinkPair(lists): &LinkPair| {
-            [pair.ordering_side(), 1 - pair.ordering_side()].map(|side| now.shard_of(lists[side].0))
-        };
-        let links = Vec::from_iter(links.filter(|link| {
-            let shards @ [ordering, other] = shards_of(link.pair);
-            ordering != other && now.awaits_repair(ordering) && now.can_compare(&self.before_scan, shards)
-        }));
-        let mut unknown = BTreeSet::from_iter(links.iter().map(|link| shards_of(link.pair)));
-        unknown.retain(|shards| !self.evidence.borrow().contains_key(shards));
+    ) -> Result<HashMap<&'p LinkPair, usize>> {
+        let mut unknown = BTreeSet::from_iter(links.iter().map(|link| shards_of(link.pair, now)));
+        unknown
+            .retain(|shards| self.can_compare(*shards, now) && !self.evidence.borrow().contains_key(shards));
         let gather = async |shards| anyhow::Ok((shards, gather_evidence(cluster, shards, now).await?));
         let found: Vec<_> =
             stream::iter(unknown).map(gather).buffer_unordered(CONCURRENT_QUESTIONS).try_collect().await?;
         self.evidence.borrow_mut().extend(found);
 
-        let (mut later_sides, mut outdated_sides) = (HashMap::new(), Vec::new());
-        for Difference { pair: pair @ LinkPair(lists), has_link } in links {
-            let (ordering, other) = (pair.ordering_side(), 1 - pair.ordering_side());
-            // A shard that has not been recovered otherwise prevails. Evidence that it has lost writes saves links, but deletes none.
-            let has_other_lost = match &self.evidence.borrow()[&shards_of(pair)] {
-                Evidence::None => false,
-                Evidence::NothingLost => true,
-                Evidence::Lost(changed) => self.catalog.find(lists[other].1.as_bytes()).is_some_and(|kind| {
-                    !changed.contains(&(Key::list(lists[other].0, kind.id), lists[ordering].0))
-                }),
-                Evidence::Outdated(copy) => {
-                    let side = if copy.is_ordering { ordering } else { other };
-                    outdated_sides.extend(has_link[side].then_some((pair, side, copy.end)));
-                    false
-                }
+        let mut unread =
+            BTreeSet::from_iter(links.iter().filter_map(|link| self.may_have_deleted(link, now)));
+        unread.retain(|shard| !self.deleted.borrow().contains_key(shard));
+        let read = async |shard| anyhow::Ok((shard, deleted_since_recovery(cluster, shard, now).await?));
+        let found: Vec<_> =
+            stream::iter(unread).map(read).buffer_unordered(CONCURRENT_QUESTIONS).try_collect().await?;
+        self.deleted.borrow_mut().extend(found);
+
+        let decide = async |link: &Difference<'p>| {
+            let version = match self.outdated_side(link, now).filter(|&side| link.has_link[side]) {
+                Some(side) => link_version(cluster, link.pair, side).await?,
+                None => 0,
             };
-            if has_other_lost && has_link[ordering] {
-                later_sides.insert(pair.clone(), ordering);
-            }
-        }
-        let ask = async |(pair, side, end)| {
-            anyhow::Ok((pair, side, (1..=end).contains(&link_version(cluster, pair, side).await?)))
+            anyhow::Ok(self.right_side(link, version, now).map(|side| (link.pair, side)))
         };
-        let mut answers = stream::iter(outdated_sides).map(ask).buffer_unordered(CONCURRENT_QUESTIONS);
-        while let Some((pair, side, is_from_the_copy)) = answers.try_next().await? {
-            later_sides.extend(is_from_the_copy.then(|| (pair.clone(), 1 - side)));
-        }
-        Ok(later_sides)
+        let answers = stream::iter(links).map(decide).buffer_unordered(CONCURRENT_QUESTIONS);
+        answers.try_filter_map(async |answer| Ok(answer)).try_collect().await
     }
+
+    /// The side whose shard has admitted no loss, if the other's has.
+    pub fn unrecovered_side(&self, LinkPair(lists): &LinkPair, now: &Recoveries) -> Option<usize> {
+        match lists.each_ref().map(|(id, kind)| now.may_have_lost(*id, kind, &self.catalog)) {
+            [false, true] => Some(0),
+            [true, false] => Some(1),
+            _ => None,
+        }
+    }
+
+    /// `version` is that of the link on its [outdated side](Self::outdated_side), or 0.
+    fn right_side(&self, link: &Difference, version: Version, now: &Recoveries) -> Option<usize> {
+        let Difference { pair, has_link, list_versions } = *link;
+        let (ordering, receiving) = (pair.ordering_side(), 1 - pair.ordering_side());
+        let unrecovered = self.unrecovered_side(pair, now);
+        let if_unrecovered = |side| unrecovered.filter(|&it| it == side);
+        // After its only recovery, a shard has had every write of its links.
+        let has_all_since = |side: usize, end: &ShardPosition| {
+            now.history(now.shard_of(pair.0[side].0)).recoveries_since(end.history) <= 1
+        };
+        // A link that only the unrecovered shard has, although the other has lost no write of it, may be a delete that was lost unnoticed.
+        // Evidence of such a loss saves links, but deletes none.
+        let despite_receiver = Some(ordering).filter(|_| has_link[ordering]);
+        self.with_evidence(pair, now, |evidence| match evidence {
+            Evidence::None => unrecovered.filter(|&side| !has_link[1 - side]),
+            Evidence::ReceiverIsIntact => if_unrecovered(ordering),
+            Evidence::NothingLost => despite_receiver,
+            Evidence::Lost(end, _) if version > end.version => {
+                Some(ordering).filter(|_| has_all_since(ordering, end))
+            }
+            Evidence::Lost(_, changed) => match changed.get(&self.side(pair, receiving)?) {
+                None => despite_receiver,
+                // The feed was read from a little before the loss, so an older change may be one that both shards have had.
+                Some(&changed_at) => if_unrecovered(receiving).filter(|_| changed_at >= version),
+            },
+            Evidence::Outdated(copy, end) => {
+                let side = if copy.is_ordering { ordering } else { receiving };
+                if version > copy.end {
+                    Some(side).filter(|_| version > end.version && has_all_since(side, end))
+                } else if has_link[side] || list_versions[side] <= copy.end {
+                    Some(1 - side)
+                } else if self.deleted.borrow()[&now.shard_of(pair.0[side].0)]
+                    .as_ref()?
+                    .contains(&self.side(pair, side)?)
+                {
+                    Some(side)
+                } else {
+                    Some(1 - side).filter(|_| has_all_since(side, end))
+                }
+            }
+        })
+    }
+
+    /// The side whose recovered copy is known to have lacked some of the other's writes.
+    fn outdated_side(&self, Difference { pair, .. }: &Difference, now: &Recoveries) -> Option<usize> {
+        self.with_evidence(pair, now, |evidence| match evidence {
+            Evidence::Lost(..) | Evidence::Outdated(Outdated { is_ordering: true, .. }, _) => {
+                Some(pair.ordering_side())
+            }
+            Evidence::Outdated(..) => Some(1 - pair.ordering_side()),
+            Evidence::None | Evidence::ReceiverIsIntact | Evidence::NothingLost => None,
+        })
+    }
+
+    /// The shard of an outdated copy, if that lacks the link, and has written its list since. The other may have lost that write.
+    fn may_have_deleted(&self, link: &Difference, now: &Recoveries) -> Option<Shard> {
+        let side = self.outdated_side(link, now).filter(|&side| !link.has_link[side])?;
+        let is_written = |evidence: &Evidence| matches!(evidence, Evidence::Outdated(copy, _) if link.list_versions[side] > copy.end);
+        self.with_evidence(link.pair, now, is_written).then(|| now.shard_of(link.pair.0[side].0))
+    }
+
+    fn with_evidence<T>(&self, pair: &LinkPair, now: &Recoveries, look: impl FnOnce(&Evidence) -> T) -> T {
+        let (shards, all) = (shards_of(pair, now), self.evidence.borrow());
+        look(all.get(&shards).filter(|_| self.can_compare(shards, now)).unwrap_or(&Evidence::None))
+    }
+
+    fn can_compare(&self, shards @ [ordering, receiving]: [Shard; 2], now: &Recoveries) -> bool {
+        ordering != receiving
+            && shards.iter().any(|&shard| now.awaits_repair(shard))
+            && now.can_compare(&self.before_scan, shards)
+    }
+
+    fn side(&self, LinkPair(lists): &LinkPair, side: usize) -> Option<Side> {
+        let kind = self.catalog.find(lists[side].1.as_bytes())?;
+        Some((Key::list(lists[side].0, kind.id), lists[1 - side].0))
+    }
+}
+
+/// The shard that orders the link, and the one that receives its writes.
+fn shards_of(pair @ LinkPair(lists): &LinkPair, now: &Recoveries) -> [Shard; 2] {
+    [pair.ordering_side(), 1 - pair.ordering_side()].map(|side| now.shard_of(lists[side].0))
 }
 
 async fn gather_evidence(
     cluster: &Cluster,
-    shards @ [ordering, other]: [Shard; 2],
+    shards @ [ordering, receiving]: [Shard; 2],
     now: &Recoveries,
 ) -> Result<Evidence> {
-    let Some(own) = survivor(cluster, ordering, other, None).await? else { return Ok(Evidence::None) };
-    let history = (!now.awaits_repair(other)).then_some(own.end.history);
-    let Some(others) = survivor(cluster, other, ordering, history).await? else { return Ok(Evidence::None) };
-    Ok(match own.compare(ordering, &others) {
-        None => Evidence::None,
-        Some(copy) if now.awaits_repair(other) => Evidence::Outdated(copy),
-        Some(Outdated { is_ordering: false, .. }) => Evidence::NothingLost,
-        Some(Outdated { is_ordering: true, end }) => {
-            let changed = changed_links(cluster, shards, end, now).await?;
-            changed.map_or(Evidence::None, Evidence::Lost)
+    let present = |shard, history| (!now.awaits_repair(shard)).then_some(history);
+    let own = survivor(cluster, ordering, receiving, present(ordering, now.history(receiving))).await?;
+    let Some(own) = own else { return Ok(Evidence::None) };
+    let others = survivor(cluster, receiving, ordering, present(receiving, own.end.history)).await?;
+    let Some(others) = others.filter(|others| own.has_load_of(others)) else { return Ok(Evidence::None) };
+    if !now.awaits_repair(ordering) {
+        return Ok(Evidence::ReceiverIsIntact);
+    }
+    let kept = match own.compare(ordering, &others) {
+        None => return Ok(Evidence::None),
+        Some(copy) if now.awaits_repair(receiving) => {
+            return Ok(Evidence::Outdated(copy, if copy.is_ordering { own.end } else { others.end }));
         }
-    })
+        Some(Outdated { is_ordering: true, end }) => end,
+        // The cursor shows only what the first of several recoveries has lost.
+        Some(_) if now.history(ordering).recoveries_since(own.end.history) > 1 => own.end.version,
+        Some(_) => return Ok(Evidence::NothingLost),
+    };
+    let changed = delivered_since(cluster, shards, kept, now).await?;
+    Ok(changed.map_or(Evidence::None, |changed| Evidence::Lost(own.end, changed)))
 }
 
 /// With a history of the other shard, it describes the present copy.

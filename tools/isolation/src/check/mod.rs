@@ -2,6 +2,8 @@
 
 mod claims;
 mod graph;
+#[cfg(test)]
+mod honest_store;
 mod search;
 mod units;
 

@@ -220,7 +220,8 @@ impl<'a> Search<'a> {
     }
 
     /// Whether nothing that could come before the unit would notice its changes. A rival that must change one of the same keys
-    /// cannot come before it, since the feed has the unit's change next.
+    /// cannot come before it, if the reply's version shows that the feed has the unit's own change next. No reply names the version
+    /// of a retype's target, and counters have equal values, so that change may be the rival's.
     fn can_go_first(&self, state: &State, unit: usize, step: &Step) -> bool {
         let mut changed = Keys::default();
         step.changes.iter().for_each(|change| changed.set(change.key, true));
@@ -230,7 +231,8 @@ impl<'a> Search<'a> {
             .take_while(|&it| self.units[it].sent < self.units[unit].ended);
         let mut rivals =
             state.open.iter().copied().chain(later).filter(|&it| it != unit).map(|it| &self.units[it]);
-        rivals.all(|rival| rival.surely_changed.meets(&changed) || !rival.keys.meets(&at_stake))
+        let own = &self.units[unit].surely_changed;
+        rivals.all(|rival| rival.surely_changed.meets(own) || !rival.keys.meets(&at_stake))
             && !at_stake
                 .iter()
                 .any(|key| matches!(key, Key::Link(link) if state.graph.doomed.has(Key::Object(link.0))))

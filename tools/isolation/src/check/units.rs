@@ -78,10 +78,16 @@ impl Unit<'_> {
 
     /// The links by which its writes go, if no reply shows whether they have found those or a purge had deleted them.
     pub fn links_in_doubt(&self) -> impl Iterator<Item = Link> {
-        self.writes.iter().filter(|_| self.told == Told::Nothing).filter_map(|write| match *write {
-            Write::Retype { link, .. } | Write::Add { link, if_absent: true, .. } => Some(link),
-            _ => None,
-        })
+        let of_write = |write: &Write| match (write, write.key(), self.told) {
+            // A conflict does not say which condition has failed, and any link may have helped to fill a list.
+            (&Write::Retype { link, to }, _, Told::Conflict) => vec![link, Link(link.0, to, link.2)],
+            (_, Some(Key::Link(link)), Told::Conflict) => vec![link],
+            (&(Write::Retype { link, .. } | Write::Add { link, if_absent: true, .. }), _, Told::Nothing) => {
+                vec![link]
+            }
+            _ => Vec::new(),
+        };
+        self.writes.iter().flat_map(of_write)
     }
 
     /// The link of a purge's delete, if the unit may need it to be still there.
@@ -103,10 +109,10 @@ impl Unit<'_> {
         // The later writes see what the first has done.
         let first = self.writes.iter().enumerate().position(is_named);
         let is_found = match first.map(|place| (&self.writes[place], ack(place))) {
-            Some((&Write::CheckLink { exists, .. }, _)) => exists == (self.told != Told::Conflict),
+            Some((&Write::CheckLink { exists, .. }, _)) => exists && self.told != Told::Conflict,
             Some((Write::Add { if_absent: true, .. }, Some(ack))) => ack.result == 0,
             // It can only help to fill a list.
-            None | Some((Write::Unlink { .. }, _)) => self.told == Told::Conflict,
+            None => self.told == Told::Conflict,
             Some(_) => false,
         };
         let is_counted = |(place, write): (usize, &Write)| {

@@ -53,7 +53,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 Each falls short of a promise.
 
 - A command that waits in a send buffer of over 4 MiB, in a TCP proxy or in a flood [can be answered after 5 s](../docs/reference/fault-model.md#with-no-fault).
-- In the Rust client, a write that was cut short [can take effect after its session's next](../clients/rust/README.md). The other clients wait for it.
 - A client that has floors [gets its plans refused](../docs/use/hedging.md) if they read a shard that is stuck.
 - A leader with a large store [replays its log for up to 23 s](../docs/operate/runbook.md) after a crash, and a shard that needs it takes no writes meanwhile.
 - In a partition, a connection with over 8 MiB of unanswered writes [can be answered after 5 s](../docs/reference/fault-model.md#in-a-network-partition).

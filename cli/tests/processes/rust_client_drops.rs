@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use liana_client::{Client, Result, Session, Start, item};
+use liana_client::{Client, Error, Result, Session, Start, item};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -72,4 +72,67 @@ async fn calls_of_a_feed_that_are_dropped_share_one_request() -> Result<()> {
         assert_eq!(change.expect("a change is missing")?.id, id);
     }
     Ok(())
+}
+
+/// Lets the link's add reach the server only after its caller has left. The delete that follows goes by another connection.
+async fn add_is_left_and_then_deleted(leave: impl AsyncFn(&Client, &mut Session, &Notify)) -> Result<()> {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let direct = Client::connect(&env.address()).await?;
+    direct.define("likes", None).await?;
+    let (is_held, (release, released)) = (Arc::new(Notify::new()), std::sync::mpsc::channel::<()>());
+    let notify = is_held.clone();
+    let hold_add = move |commands: String| {
+        if commands.contains("LINK.ADD") {
+            notify.notify_one();
+            _ = released.recv();
+        }
+        commands
+    };
+    let slow = Client::connect(&editing_proxy(env.address(), hold_add, |replies| replies)).await?;
+    let mut session = Session::new();
+    slow.put_object(1, "post", "").session(&mut session).await?;
+    leave(&slow, &mut session, &is_held).await;
+
+    let hurried = direct.with_timeout(Duration::from_millis(200));
+    let early = hurried.delete_link(1, "likes", 2).session(&mut session).await;
+    assert!(matches!(early, Err(Error::TimedOut(_))), "the delete has overtaken the add: {early:?}");
+    drop(release);
+    assert!(direct.delete_link(1, "likes", 2).session(&mut session).await?.result);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_write_waits_for_one_of_its_session_that_was_cut_short() -> Result<()> {
+    add_is_left_and_then_deleted(async |db, session, _| {
+        let added = db.with_timeout(Duration::from_secs(2)).add_link(1, "likes", 2).session(session).await;
+        assert!(matches!(added, Err(Error::Unknown { .. })), "{added:?}");
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_write_waits_for_a_block_of_its_session_that_was_dropped() -> Result<()> {
+    add_is_left_and_then_deleted(async |db, session, is_held| {
+        let mut block = db.block();
+        block.push(db.add_link(1, "likes", 2));
+        tokio::select! {
+            _ = block.commit(session) => panic!("the block was not held"),
+            () = is_held.notified() => {}
+        }
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_write_waits_for_a_batch_of_its_session_that_was_dropped() -> Result<()> {
+    add_is_left_and_then_deleted(async |db, session, is_held| {
+        let mut batch = db.batch();
+        batch.push(db.add_link(1, "likes", 2));
+        tokio::select! {
+            _ = batch.send(session) => panic!("the batch was not held"),
+            () = is_held.notified() => {}
+        }
+    })
+    .await
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use crate::PRIORITIES;
 use crate::error::Error;
+use crate::pool::Unanswered;
 
 const MAX_LENGTH: usize = 16 << 10;
 /// A session that is kept in memory changes its priority this often, so that no user is refused throughout an overload.
@@ -22,6 +23,7 @@ const PRIORITY_STEP: u64 = 37;
 #[derive(Clone, Debug)]
 pub struct Session {
     pub(crate) token: String,
+    pub(crate) unanswered: Unanswered,
     first_priority: u8,
     created_at: Instant,
 }
@@ -33,7 +35,12 @@ impl Session {
     }
 
     fn with_token(token: String) -> Session {
-        Session { token, first_priority: rand::random_range(0..PRIORITIES), created_at: Instant::now() }
+        Session {
+            token,
+            unanswered: Unanswered::default(),
+            first_priority: rand::random_range(0..PRIORITIES),
+            created_at: Instant::now(),
+        }
     }
 
     /// The session's token, which [`str::parse`] turns back into a session.

@@ -17,6 +17,7 @@ use super::doubt::{self, Check};
 use super::lease::Lease;
 use super::stopwatch::Stopwatch;
 use super::timeouts::{ANSWER_WITHIN, DOUBT_AFTER, READ_TIMEOUT, SEND_WITHIN};
+use super::unanswered::Unanswered;
 use crate::error::{Error, Result};
 use crate::reply;
 
@@ -59,18 +60,20 @@ impl Default for LazyConnection {
 
 /// How long one attempt may take.
 #[derive(Clone, Copy)]
-pub struct Limit {
+pub struct Limit<'a> {
     /// After this long, the follower is to blame.
     pub timeout: Duration,
     /// At this time, the caller leaves.
     pub deadline: Option<Instant>,
     /// The pool's own commands do not end a connection's idleness, since it may die just after one.
     pub is_callers: bool,
+    /// Who goes on waiting for a write, if its caller leaves.
+    pub session: Option<&'a Unanswered>,
 }
 
-impl From<Duration> for Limit {
-    fn from(timeout: Duration) -> Limit {
-        Limit { timeout, deadline: None, is_callers: false }
+impl From<Duration> for Limit<'_> {
+    fn from(timeout: Duration) -> Self {
+        Limit { timeout, deadline: None, is_callers: false, session: None }
     }
 }
 
@@ -81,6 +84,7 @@ struct Exchange<'a> {
     timeout: Duration,
     began: Stopwatch,
     tracked: Option<Tracked<'a>>,
+    session: Option<&'a Unanswered>,
     was_sent: bool,
 }
 
@@ -168,9 +172,9 @@ impl Follower {
         &self,
         connection_kind: ConnectionKind,
         command: impl Into<Command<'_>>,
-        limit: impl Into<Limit>,
+        limit: impl Into<Limit<'_>>,
     ) -> Result<Value> {
-        let Limit { timeout, deadline, is_callers } = limit.into();
+        let Limit { timeout, deadline, is_callers, session } = limit.into();
         if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
             return Err(Error::Unavailable("the command was not sent".into()));
         }
@@ -181,6 +185,7 @@ impl Follower {
             timeout,
             began,
             tracked: (connection_kind == ConnectionKind::Reads).then(|| self.activity.track()),
+            session,
             was_sent: false,
         };
         let lazy_connection = self.take_up(connection_kind, began, is_callers);
@@ -280,6 +285,9 @@ impl Follower {
                 return Ok(None);
             }
             exchange.was_sent = true;
+            if let Some(session) = exchange.session {
+                return session.call(connection.clone(), exchange.command).await.map(Some);
+            }
             let on_reply = || exchange.tracked.iter_mut().for_each(Tracked::note_reply);
             connection.clone().call(exchange.command, on_reply).await.map(Some)
         };

@@ -9,7 +9,7 @@ use redis::Value;
 
 use super::discovery::Region;
 use super::follower::{Limit, new_number};
-use super::{Command, ConnectionKind, Pool, Target};
+use super::{Command, ConnectionKind, Pool, Target, Unanswered};
 use crate::error::Result;
 
 /// A successful reply, and where it came from.
@@ -27,6 +27,7 @@ pub struct Attempt<'a> {
     pub target: Target,
     pub command: Command<'a>,
     pub timeout: Duration,
+    pub session: Option<&'a Unanswered>,
 }
 
 impl<'a> Attempt<'a> {
@@ -34,7 +35,12 @@ impl<'a> Attempt<'a> {
     pub async fn send_to(self, chosen: usize) -> Result<Answer> {
         let follower = &self.region.followers[chosen];
         let number = follower.number(self.connection_kind);
-        let limit = Limit { timeout: self.timeout, deadline: self.target.deadline, is_callers: true };
+        let limit = Limit {
+            timeout: self.timeout,
+            deadline: self.target.deadline,
+            is_callers: true,
+            session: self.session,
+        };
         let sent = follower.send(self.connection_kind, self.command, limit);
         // If the connection has been replaced meanwhile, either may have answered.
         let answered_by =

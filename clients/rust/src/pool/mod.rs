@@ -16,6 +16,7 @@ mod stopwatch;
 mod tickets;
 mod timeout_option;
 pub mod timeouts;
+mod unanswered;
 mod watch;
 
 use std::collections::HashMap;
@@ -41,6 +42,7 @@ use self::timeout_option::TimeoutOption;
 use self::timeouts::{
     ANSWER_WITHIN, DISCOVER_EVERY, INITIAL_BACKOFF, LAST_RETRY_WITHIN, MAX_BACKOFF, PROBE_EVERY, READ_TIMEOUT,
 };
+pub use self::unanswered::Unanswered;
 use crate::config::{Config, PasswordOfCommand};
 use crate::error::{Error, Result};
 use crate::graph::Id;
@@ -242,6 +244,32 @@ impl Pool {
         target: Target,
         command: Command<'_>,
     ) -> std::result::Result<Answer, Failure> {
+        self.send_in(None, connection_kind, target, command).await
+    }
+
+    /// Sends a write or a block, once the earlier ones of its session have been answered.
+    pub async fn send_write(
+        &self,
+        session: Option<&Unanswered>,
+        target: Target,
+        command: Command<'_>,
+    ) -> std::result::Result<Answer, Failure> {
+        if let Some(earlier) = session {
+            earlier
+                .wait(target.deadline)
+                .await
+                .map_err(|error| Failure { error, has_unknown_attempt: false })?;
+        }
+        self.send_in(session, ConnectionKind::Writes, target, command).await
+    }
+
+    async fn send_in(
+        &self,
+        session: Option<&Unanswered>,
+        connection_kind: ConnectionKind,
+        target: Target,
+        command: Command<'_>,
+    ) -> std::result::Result<Answer, Failure> {
         if command.size() > MAX_COMMAND_BYTES {
             let error = Error::Invalid("the command is over 16 MiB".into());
             return Err(Failure { error, has_unknown_attempt: false });
@@ -263,7 +291,8 @@ impl Pool {
             } else {
                 ANSWER_WITHIN
             };
-            let attempt = Attempt { pool: self, region: &region, connection_kind, target, command, timeout };
+            let attempt =
+                Attempt { pool: self, region: &region, connection_kind, target, command, timeout, session };
             let outcome = match target.deadline.filter(|_| target.takes_timeout) {
                 None => attempt.send_to(chosen).await,
                 // Boxing keeps the future of every read small.

@@ -64,13 +64,13 @@ impl<'a> WriteBatch<'a> {
         let mut writes = self.writes.into_iter();
         let mut windows = FIRST_WINDOWS;
         while writes.len() > 0 {
-            let (token, began) = (session.as_str(), Instant::now());
+            let (sender, began) = (Some(&*session), Instant::now());
             let length = round_length(writes.as_slice(), windows);
             let ids = Vec::from_iter(
                 writes.as_slice()[..length].iter().map(|it| it.as_ref().map_or(0, |it| it.id)),
             );
             let sent =
-                writes.by_ref().take(length).map(|write| async move { write?.send(pool, token).await });
+                writes.by_ref().take(length).map(|write| async move { write?.send(pool, sender).await });
             let replies = join_all(sent).await;
             let affordable = length as f64 * ROUND_TIME.div_duration_f64(began.elapsed());
             windows = (affordable as usize / WINDOW_WRITES).clamp(1, MAX_WINDOWS);

@@ -5,7 +5,7 @@ use redis::{Pipeline, Value};
 use super::{PendingWrite, Write, WriteReply, Written, append_options, final_error, random_key};
 use crate::client::Client;
 use crate::error::{Error, Result};
-use crate::pool::{Command, ConnectionKind, Target, earlier};
+use crate::pool::{Command, Target, earlier};
 use crate::reply::parse;
 use crate::session::Session;
 
@@ -62,7 +62,11 @@ impl<'a> Block<'a> {
         let answer = self
             .client
             .pool
-            .send(ConnectionKind::Writes, Target::of_write(first.id, deadline), Command::Block(&commands))
+            .send_write(
+                Some(&session.unanswered),
+                Target::of_write(first.id, deadline),
+                Command::Block(&commands),
+            )
             .await;
         let reply = answer.map_err(|failure| final_error(failure, once, None))?.reply;
         let mut results = Vec::with_capacity(writes.len());

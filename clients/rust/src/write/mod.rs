@@ -15,7 +15,7 @@ pub use self::block::Block;
 use crate::client::Client;
 use crate::error::{Error, Result};
 use crate::graph::{Id, Version};
-use crate::pool::{ConnectionKind, Deadline, Failure, Pool, Target};
+use crate::pool::{Deadline, Failure, Pool, Target};
 use crate::reply::parse;
 use crate::session::Session;
 
@@ -156,8 +156,7 @@ impl<'a, V: verb::Verb> IntoFuture for Write<'a, V> {
     fn into_future(self) -> Self::IntoFuture {
         let Write { pool, pending, session, .. } = self;
         Box::pin(async move {
-            let token = session.as_ref().map_or("", |session| session.as_str());
-            let (result, version, token) = pending.send(pool, token).await?;
+            let (result, version, token) = pending.send(pool, session.as_deref()).await?;
             if let Some(session) = session {
                 session.token = token;
             }
@@ -180,13 +179,14 @@ struct PendingWrite {
 }
 
 impl PendingWrite {
-    async fn send(self, pool: &Pool, token: &str) -> Result<WriteReply> {
+    async fn send(self, pool: &Pool, session: Option<&Session>) -> Result<WriteReply> {
         let PendingWrite { mut command, id, once, if_version, deadline } = self;
         let once = once.unwrap_or_else(random_key);
-        append_options(&mut command, if_version, token);
+        append_options(&mut command, if_version, session.map_or("", Session::as_str));
         command.arg("ONCE").arg(&once);
-        let answer =
-            pool.send(ConnectionKind::Writes, Target::of_write(id, deadline), (&command).into()).await;
+        let answer = pool
+            .send_write(session.map(|it| &it.unanswered), Target::of_write(id, deadline), (&command).into())
+            .await;
         parse(answer.map_err(|failure| final_error(failure, once, if_version))?.reply)
     }
 }

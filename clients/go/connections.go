@@ -43,7 +43,7 @@ func guardConnections(options *redis.Options) {
 // checkRegion holds a client to the region of its first connection. A ONCE key is good in one region only, so a
 // write that was sent again in another could take effect twice.
 func checkRegion(ctx context.Context, connection *redis.Conn, first *atomic.Pointer[string]) error {
-	info, err := connection.Info(ctx).Result()
+	info, err := connection.Info(ctx, "region").Result()
 	if err != nil {
 		return err
 	}

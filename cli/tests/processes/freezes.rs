@@ -99,6 +99,23 @@ fn a_follower_answers_the_write_of_a_connection_that_is_opened_just_after_a_long
     assert!(replies.ends_with("\r\n+OK\r\n"), "{replies:?}");
 }
 
+#[test]
+fn a_follower_answers_the_write_of_an_old_connection_that_has_renewed_its_lease_since_a_long_suspend() {
+    let env = TestEnv::with_fault_injection();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --threads 1");
+    let mut pooled = dev.client_of(FROZEN);
+    pooled.call::<()>("PING");
+    dev.fault(&format!("pause {FROZEN}"));
+    pretend_suspend(&dev.data_folder(FROZEN), 600);
+    dev.fault(&format!("resume {FROZEN}"));
+    eventually("a new connection may write", || {
+        dev.client_of(FROZEN).try_call::<redis::Value>("OBJ.PUT 1 post first").is_ok()
+    });
+
+    pooled.call::<()>("CLIENT LEASE");
+    pooled.write_with_retries("OBJ.PUT 1 post second");
+}
+
 /// The steps of the clock are too short to count as a freeze of the follower.
 #[test]
 fn a_follower_makes_no_keyed_write_that_has_waited_for_its_client_to_read_or_to_send_the_rest() {

@@ -22,6 +22,8 @@ pub struct Port {
     pub output: Vec<u8>,
     /// How much of `output` the socket has taken.
     sent: usize,
+    /// TLS has a buffer of its own, which still has some of that.
+    is_flushing: bool,
     /// The memory of a client's TLS.
     pub tls_bytes: usize,
     /// Set while nothing is being done for the socket.
@@ -65,6 +67,11 @@ impl Port {
 
     pub fn unsent(&self) -> usize {
         self.output.len() - self.sent
+    }
+
+    /// Whether the kernel has all of the output.
+    pub fn is_flushed(&self) -> bool {
+        self.unsent() == 0 && !self.is_flushing
     }
 
     pub fn bytes(&self) -> usize {
@@ -113,8 +120,7 @@ impl Port {
                 Poll::Pending => break,
             }
         }
-        // TLS has a buffer of its own.
-        _ = Pin::new(socket).poll_flush(context)?;
+        self.is_flushing = Pin::new(socket).poll_flush(context)?.is_pending();
         let has_sent = self.sent > before;
         if self.sent >= self.unsent() {
             self.output.drain(..std::mem::take(&mut self.sent));

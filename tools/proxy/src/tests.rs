@@ -84,3 +84,10 @@ fn an_atomic_read_carries_the_floor_itself_if_its_follower_cannot_catch_up() {
     answer(proxy, &format!("{ATOMIC} UPTO 50"), &atomic_reply(50));
     expect_version_50(proxy);
 }
+
+#[test]
+fn the_region_is_named_although_no_follower_answers() {
+    let proxy = &mut start();
+    proxy.serve_client(Some(b"INFO region\n"));
+    assert_eq!(String::from_utf8_lossy(&proxy.replies), "$23\r\n# Region\r\nregion:here\r\n\r\n");
+}

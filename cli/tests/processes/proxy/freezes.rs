@@ -32,6 +32,8 @@ fn a_proxy_makes_no_write_that_has_waited_in_a_socket_or_a_backlog_through_a_lon
     eventually("a new connection may write", || {
         proxy.client().try_call::<redis::Value>("OBJ.PUT 2 post prompt").is_ok()
     });
+    reader.call::<()>("CLIENT LEASE");
+    reader.write_with_retries("OBJ.PUT 3 post leased");
 }
 
 /// The steps of the clock are too short to count as a freeze of the proxy.

@@ -61,6 +61,8 @@ impl Session {
             }
             ClientRequest::Lease => {
                 self.lease_ends_at = self.arrived_at + CONNECTION_LEASE;
+                // The client sends nothing more until it has this reply, so what follows has not waited through a freeze.
+                self.may_have_old_input = false;
                 self.reply().status("OK");
             }
             ClientRequest::List(ids) => {

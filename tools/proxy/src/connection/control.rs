@@ -65,6 +65,11 @@ impl Connection {
                 let id = self.client_id;
                 self.reply(upstream, |reply| _ = reply.integer(id));
             }
+            // A client checks this on each new connection, which must not wait for a follower that has just frozen.
+            Control::Info if matches!(words, [_, section] if section.eq_ignore_ascii_case(b"region")) => {
+                let info = format!("# Region\r\nregion:{}\r\n", upstream.followers.directory.region);
+                self.reply(upstream, |reply| _ = reply.bulk(info));
+            }
             Control::Client(ClientRequest::List(_))
             | Control::SlowLog(_)
             | Control::Command(_)
@@ -92,7 +97,8 @@ impl Connection {
             }
             Control::Client(ClientRequest::Set(ClientAttribute::Name, name)) => self.name = name.into(),
             Control::Client(ClientRequest::Lease) => {
-                self.lease_ends_at = self.intake.arrived_at + CONNECTION_LEASE
+                self.lease_ends_at = self.intake.arrived_at + CONNECTION_LEASE;
+                self.trust_input();
             }
             _ => {}
         }

@@ -163,6 +163,11 @@ impl Connection {
         self.intake.may_be_old = true;
     }
 
+    /// For a lease. The client sends nothing more until it has the reply, so what follows has not waited through a freeze.
+    pub(super) fn trust_input(&mut self) {
+        self.intake.may_be_old = false;
+    }
+
     pub fn can_take_backlog(&self) -> bool {
         self.intake.has_backlog() && !self.intake.is_paused()
     }

@@ -150,7 +150,7 @@ impl Connection {
             && !self.intake.is_paused()
             && !self.intake.has_backlog()
             && self.queue.is_empty()
-            && self.port.unsent() == 0
+            && self.port.is_flushed()
     }
 
     /// Notes that the socket has taken output. Returns whether that may let the connection take more commands, or go on with its reads.
@@ -242,7 +242,7 @@ impl Connection {
         self.intake.shrink();
         shrink(&mut self.pacing.backlog);
         shrink(&mut self.own_writes.blocked_reads);
-        self.clogged_for = if self.port.unsent() > 0 { self.clogged_for + UPKEEP_EVERY } else { 0 };
+        self.clogged_for = if self.port.is_flushed() { 0 } else { self.clogged_for + UPKEEP_EVERY };
         if self.is_stranger() && upstream.now > self.opened_at + LOG_IN_WITHIN {
             return Some("no_login");
         }

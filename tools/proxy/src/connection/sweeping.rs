@@ -16,7 +16,7 @@ impl Connection {
         let is_flowing = !self.port.has_input_ended
             && !self.intake.is_paused()
             && !self.intake.has_backlog()
-            && self.port.unsent() == 0;
+            && self.port.is_flushed();
         is_flowing && upstream.is_ticking && upstream.now >= self.unswept_until && !self.is_stranger()
     }
 

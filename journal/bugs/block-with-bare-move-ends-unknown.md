@@ -1,14 +1,19 @@
-# A block that retypes an unrepaired link and writes it again ends in `UNKNOWN`
+# A block that retyped an unrepaired link and wrote it again ended in `UNKNOWN`
 
-**It is open.** Nothing is lost.
+**It is fixed.** Nothing was lost.
 
 **Found by** `liana-sim --damage --seeds 298`, at 0d801d7e. Changes to the follower's timing had given that seed a new run.
 
-**How it showed.** Long after the recoveries, a block retyped a link, added it again and retyped it again. It got `UNKNOWN` after 0.3 s, with no fault.
+**How it showed.** Long after the recoveries, a block retyped a link, added it again and retyped it again. It got `UNKNOWN` after 0.3 s, with no fault. So did a single retype that another write followed closely.
 
-**Cause.** The trace has a confirmation with a [bare move](../../core/state/src/moves.rs) just before that reply. By reading, the other shard lacked the link, and asked for its data, which the block had replaced by then. A leader acknowledges no write whose move may have gone without its link.
-That rule is [older](suspended-former-primary-acknowledges-retype.md) than those changes. The simulator records a repair without making it, so its links stay one-sided.
+**Cause.** The other shard lacked the link, and asked for its data, which the block had replaced by then. So the move arrived [bare](../../core/state/src/moves.rs), and [a leader acknowledged no such write](suspended-former-primary-acknowledges-retype.md), although the link was set right a moment later.
 
-**The fix to try.** Hold the reply until the destination has the write that replaced the data, and then acknowledge it. Nothing has been tried.
+**Fix.** The primary [holds the reply](../../core/leader/src/outbox/replaced_moves.rs) until the destination has every row that the outbox had once the data was replaced. The receipt names that later version of the destination.
+An isolated block cannot be the replacing write, since its `Prepare` follows the move through the same outbox.
 
-**Test.** `a_block_that_retypes_and_rewrites_an_unrepaired_link_is_acknowledged` is an expected failure.
+**Considered.** To look for the replacing write among the held replies would wait less, but it misses the writes of other leaders' clients.
+
+**Tests.** `a_block_that_retypes_and_rewrites_an_unrepaired_link_is_acknowledged` got `UNKNOWN` without the fix. Two stories had demanded that `UNKNOWN`, and now demand the acknowledgment.
+One of them, `no_region_acknowledges_a_retype_while_a_courier_has_left_its_link_without_a_side`, now delays the replacing row, and reads the link at the first reply. It catches the planted defect *bare-move-acknowledged-early*.
+
+**Cost.** Such a reply waits for up to one more delivery. A former primary still answers `UNKNOWN`, since it does not deliver its successor's rows.

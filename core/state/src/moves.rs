@@ -4,8 +4,8 @@
 //! other client's inverse writes. The destination has the same data in its own old list, so it is sent only a digest.
 //!
 //! A destination that has lost the link in a recovery asks for the data. If the source has replaced that since, it sends a
-//! [bare move](BareMove). The retype must then not be acknowledged, but its reply may be held by an
-//! earlier primary. So the cursor records the move, and every confirmation names it.
+//! [bare move](BareMove). The retype must not be acknowledged before the replacing write has arrived, but its reply may
+//! be held by an earlier primary. So the cursor records the move, and every confirmation names it.
 
 use liana_engine::Result;
 use liana_model::ShardId;

@@ -368,7 +368,7 @@ fn retype_after_loss(is_retyped_again: bool) -> Checked {
         cluster.clients.allow_failures();
         let again = Operation::Link { id1: home, kind: LIKES, id2: near, edit: LinkEdit::Retype(FRIEND) };
         let [first, second] = [retype, again].map(|operation| send_once(&mut cluster, operation).1);
-        assert_eq!(cluster.reply(first)?.code(), Some("UNKNOWN"));
+        assert_eq!(cluster.reply(first)?.code(), None);
         assert_eq!(cluster.reply(second)?.code(), None);
     } else {
         save(&mut cluster, NEAR.follower, retype)?;
@@ -413,19 +413,20 @@ fn a_block_that_retypes_many_lost_links_is_acknowledged() -> Checked {
 
 /// The block's own later writes have taken the data away before the other shard can ask for it.
 #[test]
-#[ignore = "a known issue"]
 fn a_block_that_retypes_and_rewrites_an_unrepaired_link_is_acknowledged() -> Checked {
     in_each_format(|format| {
         let (mut cluster, link) = lost_links_in(in_format(format, voter_and_learner()), 2)?;
-        cluster.clients.allow_failures();
         let add = |at, data: String| link(at, LIKES, LinkEdit::Add { time: None, data: data.into() });
         let retype = |at, old, new| link(at, old, LinkEdit::Retype(new));
         let rewrite = block([retype(0, FRIEND, LIKES), add(0, "later".into())]);
         let there_and_back =
             block([retype(1, FRIEND, LIKES), add(1, "y".repeat(1000)), retype(1, LIKES, FRIEND)]);
-        for operation in [rewrite, there_and_back] {
+        for (at, operation, inverse) in [(0, rewrite, LIKED_BY), (1, there_and_back, FRIEND)] {
+            let Operation::Link { id2, .. } = retype(at, FRIEND, LIKES) else { unreachable!() };
             let (_, command) = send_once(&mut cluster, operation);
-            assert_eq!(cluster.reply(command)?.code(), None, "the defect: the block is not acknowledged");
+            assert_eq!(cluster.reply(command)?.code(), None);
+            let links = cluster.read(NEAR.follower, Read::whole(Key::list(id2, inverse.id)))?;
+            assert_eq!(links.parts()[2].parts().len(), 1);
         }
         cluster.audit()
     })
@@ -748,9 +749,10 @@ fn retype_given_up_by_the_successor(news: News, attempts: usize) -> Checked {
 }
 
 /// The courier gives the move's data up. Clients wait at the primary, at the courier, and at a replica that only watches.
+/// More than a window of other rows lie before the one that sets the link right, so that arrives a whole commit later.
 #[test]
-fn no_region_acknowledges_a_retype_that_a_courier_has_sent_without_its_link() -> Checked {
-    let (mut cluster, link) = lost_links_in(Setup::standard(3, Survive::Node), 3)?;
+fn no_region_acknowledges_a_retype_while_a_courier_has_left_its_link_without_a_side() -> Checked {
+    let (mut cluster, link) = lost_links_in(Setup::standard(3, Survive::Node), 63)?;
     reconfigure(&mut cluster, &[Edit::Survive(Survive::Region)], 30 * SECOND)?;
     cluster.await_healthy()?;
     let topology = cluster.world.topology().clone();
@@ -766,10 +768,19 @@ fn no_region_acknowledges_a_retype_that_a_courier_has_sent_without_its_link() ->
             cluster.keep_reply(command)
         });
         cluster.run_for(5 * MS)?;
-        let add = LinkEdit::Add { time: None, data: format!("later {at}").into() };
-        send_write(&mut cluster, follower, link(at, LIKES, add));
+        let add = |at, data: String| link(at, LIKES, LinkEdit::Add { time: None, data: data.into() });
+        let others = (3..63).map(|other| add(other, format!("{at} {other:60000}")));
+        send_write(&mut cluster, follower, block(others.chain([add(at, format!("later {at}"))])));
+        let end = cluster.world.now() + 5 * SECOND;
+        while attempts.iter().all(|attempt| cluster.clients.kept_replies[attempt].is_none()) {
+            assert!(cluster.world.now() < end);
+            cluster.run_for(MS / 10)?;
+        }
+        let Operation::Link { id2, .. } = add(at, String::new()) else { unreachable!() };
+        let inverse = cluster.read(follower, Read::whole(Key::list(id2, LIKED_BY.id)))?;
+        assert_eq!(inverse.parts()[2].parts().len(), 1, "the link lacks a side in region {at}");
         for attempt in attempts {
-            assert_eq!(cluster.reply(attempt)?.code(), Some("UNKNOWN"), "in region {at}");
+            assert_eq!(cluster.reply(attempt)?.code(), None, "in region {at}");
         }
         cluster.run_for(3 * SECOND)?;
         let mut reporters = Vec::new();

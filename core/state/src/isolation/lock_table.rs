@@ -243,6 +243,20 @@ impl LockTable {
         self.rivals(lock, Claimant::FIRST_HOLDER..Claimant::FIRST_WAITER).filter_map(piece_of)
     }
 
+    /// The pieces for which a new write with these locks would wait, directly or behind parked writes.
+    pub fn holders_before_newcomer(&self, locks: &[Lock]) -> BTreeSet<PieceId> {
+        let (mut holders, mut seen, mut wanted) = (BTreeSet::new(), BTreeSet::new(), locks.to_vec());
+        let mut passed = BTreeSet::new();
+        while let Some(lock) = wanted.pop() {
+            if lock.0 != Resource::ParkedParts && seen.insert(lock) {
+                holders.extend(self.holders(lock));
+                let parked = self.rivals(lock, Claimant::FIRST_WAITER..Claimant::NEWCOMER);
+                wanted.extend(parked.filter(|&it| passed.insert(it)).flat_map(|it| &self.claims[&it]));
+            }
+        }
+        holders
+    }
+
     /// The ids whose expiry would have to wait.
     pub fn held_ids(&self) -> BTreeSet<Id> {
         let held = self.claims.range(..Claimant::FIRST_WAITER).flat_map(|(_, locks)| locks);

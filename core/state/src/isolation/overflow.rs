@@ -1,13 +1,18 @@
 //! Keeps on disk the parked writes of plain blocks that have no room in memory. It is new in format 14.
 //!
 //! Such a write is committed, so it cannot be refused, and it waits for as long as the lock's decider is away. To stop its delivery
-//! would stop the rows that free the lock. So once an item's queue is long, its further writes go to the shard's *overflow*, which is
-//! one queue of rows. They return in their order, with their tickets, as the writes before them make room.
+//! would stop the rows that free the lock. So once an item's queue is long, its further writes go to the shard's *overflow*, which has
+//! a few queues of rows. They return in their order, with their tickets, as the writes before them make room.
 //!
-//! An index on disk has the last ticket that claims each resource there. So a later write to the same item keeps its place, and
-//! a write to any other item does not wait.
+//! The writes of one queue wait for the same deciders, so one that is away holds up only the writes that need it.
+//!
+//! An index on disk has, for each resource, the last ticket that claims it in each queue. So a later write to the same item keeps its
+//! place, and a write to any other item does not wait.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_engine::{CopyPrefix, RawKey, Result, Space, WriteBatch};
+use liana_model::ShardId;
 use liana_model::format::Format;
 use liana_model::isolation::Ticket;
 use liana_model::limit::Limit;
@@ -22,12 +27,16 @@ use crate::applier::Applier;
 /// The [weights](Work::weight) of the plain blocks' writes that wait in memory: for one resource, and in a whole shard.
 const MAX_FOR_RESOURCE: Limit = Limit::new("the parked parts of an item", 256 << 10, 2 << 10);
 const MAX_FOR_SHARD: Limit = Limit::new("the parked parts of a shard", 1 << 20, 4 << 10);
+/// Each queue keeps its first write's locks in memory. Beyond this many, writes share the last queue, whatever they wait for.
+const MAX_QUEUES: QueueId = 64;
 
-/// The kinds of the queue's rows, and of the index's.
+/// The kinds of the queues' rows, and of the index's.
 const QUEUE: u8 = b'q';
 const INDEX: u8 = b'i';
 
-/// A shard has this record while its overflow is not empty.
+pub(crate) type QueueId = u8;
+
+/// A queue of the overflow that is not empty.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Overflow {
     /// The number of the first row, and of the one after the last.
@@ -36,6 +45,8 @@ pub(crate) struct Overflow {
     first: Claim,
     /// No write that has been in the queue has a lower [cut](Work::Part).
     lowest_cut: u64,
+    /// The shards that decide the blocks for whose locks the writes were waiting when they came.
+    deciders: BTreeSet<ShardId>,
 }
 
 /// What decides whether a write may wait in memory.
@@ -44,9 +55,20 @@ struct Claim {
     ticket: Ticket,
     locks: Vec<Lock>,
     weight: usize,
+    behind: Rivals,
 }
 
-/// A row of the index. A ticket that is below the first write's has left the queue.
+/// The last write of each queue that must be made before some other write.
+type Rivals = BTreeMap<QueueId, Ticket>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueuedWrite {
+    ticket: Ticket,
+    behind: Rivals,
+    parked: Parked,
+}
+
+/// A row of the index has these for each queue. A ticket that is below the first write's has left the queue.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct LastClaims {
     exclusive: Ticket,
@@ -66,95 +88,120 @@ impl Overflow {
 impl Applier<'_> {
     /// Whether a write in the overflow that is older than `ticket` may need a rival of one of these locks.
     pub(super) fn is_behind_overflow(&self, ticket: Ticket, locks: &[Lock]) -> Result<bool> {
-        let Some(Overflow { first, .. }) = self.isolation.overflow().filter(|it| it.first.ticket < ticket)
-        else {
-            return Ok(false);
-        };
-        for &(resource, mode) in locks {
-            let last = self.last_claims(resource)?;
-            if first.ticket <= if mode == Mode::Exclusive { last.any } else { last.exclusive } {
-                return Ok(true);
+        let is_older = |queue: &Overflow| queue.first.ticket < ticket;
+        Ok(self.isolation.overflow.values().any(is_older)
+            && self.rivals_on_disk(locks)?.keys().any(|id| is_older(&self.isolation.overflow[id])))
+    }
+
+    fn rivals_on_disk(&self, locks: &[Lock]) -> Result<Rivals> {
+        let mut rivals = Rivals::new();
+        for &(resource, mode) in locks.iter().filter(|_| !self.isolation.overflow.is_empty()) {
+            for (id, last) in self.last_claims(resource)? {
+                let ticket = if mode == Mode::Exclusive { last.any } else { last.exclusive };
+                if self.isolation.is_on_disk(id, ticket) {
+                    rivals.entry(id).and_modify(|last| *last = ticket.max(*last)).or_insert(ticket);
+                }
             }
         }
-        Ok(false)
+        Ok(rivals)
     }
 
     /// Parks a plain block's writes, in memory or on disk.
     pub(super) fn park_part(&mut self, work: Work, cut: u64) -> Result<Ticket> {
         let parked = Parked { work, since: self.lock_clock() };
         let ticket = self.next_version();
-        let claim = self.claim_of(ticket, &parked.work);
+        let mut claim = self.claim_of(ticket, &parked.work, Rivals::new());
+        claim.behind = self.rivals_on_disk(&claim.locks)?;
         if self.applied.format < Format::BOUNDED
-            || (self.isolation.has_room_for_part(&claim) && !self.is_behind_overflow(ticket, &claim.locks)?)
+            || (claim.behind.is_empty() && self.isolation.has_room_for_part(&claim))
         {
             self.isolation.add_parked(ticket, parked, self.no_locks());
             return Ok(ticket);
         }
+        let deciders = self.isolation.deciders_awaited_by(&claim);
+        let id = self.isolation.queue_for(&deciders);
         for &(resource, mode) in &claim.locks {
-            let exclusive =
-                if mode == Mode::Exclusive { ticket } else { self.last_claims(resource)?.exclusive };
-            self.rows.save(self.index_row(resource), &LastClaims { exclusive, any: ticket });
+            let mut claims = self.last_claims(resource)?;
+            let last = claims.entry(id).or_default();
+            last.any = ticket;
+            if mode == Mode::Exclusive {
+                last.exclusive = ticket;
+            }
+            self.rows.save(self.index_row(resource), &claims);
         }
-        let empty = Overflow { start: 0, end: 0, first: claim, lowest_cut: cut };
-        let overflow = self.isolation.overflow.remove(()).unwrap_or(empty);
-        self.rows.save(queue_row(self.prefix, overflow.end), &(ticket, parked));
-        let lowest_cut = overflow.lowest_cut.min(cut);
-        self.isolation.overflow.insert((), Overflow { end: overflow.end + 1, lowest_cut, ..overflow });
+        let write = QueuedWrite { ticket, behind: claim.behind.clone(), parked };
+        let empty = Overflow { start: 0, end: 0, first: claim, lowest_cut: cut, deciders };
+        let queue = self.isolation.overflow.remove(id).unwrap_or(empty);
+        self.rows.save(queue_row(self.prefix, id, queue.end), &write);
+        let lowest_cut = queue.lowest_cut.min(cut);
+        self.isolation.overflow.insert(id, Overflow { end: queue.end + 1, lowest_cut, ..queue });
         Ok(ticket)
     }
 
-    /// Takes writes from the overflow, as long as each has room to wait or can be made at once. Returns whether it took any.
+    /// Takes writes from the overflow, as long as any has room to wait or can be made at once. Returns whether it took any.
     pub(super) fn take_from_overflow(&mut self) -> Result<bool> {
         let mut has_taken = false;
-        while let Some(Overflow { first, .. }) =
-            self.isolation.overflow().filter(|_| !self.has_worked_enough())
-            && (self.isolation.has_room_for_part(first)
-                || !self.keeps_part_waiting(first.ticket, &first.locks))
-        {
-            let ticket = first.ticket;
-            self.metered(|it| {
-                let Some(parked) = it.pop_overflow()? else { return Ok(()) };
-                it.isolation.add_parked(ticket, parked, it.no_locks());
-                it.resume_if_free(ticket)
-            })?;
-            has_taken = true;
+        for id in self.isolation.overflow.keys_where(|_, _| true) {
+            while let Some(Overflow { first, .. }) = self.isolation.overflow.get(&id)
+                && !self.has_worked_enough()
+                && self.may_leave_disk(first)
+            {
+                let ticket = first.ticket;
+                self.metered(|it| {
+                    let Some(parked) = it.pop_overflow(id)? else { return Ok(()) };
+                    it.isolation.add_parked(ticket, parked, it.no_locks());
+                    it.resume_if_free(ticket)
+                })?;
+                has_taken = true;
+            }
         }
         if has_taken {
-            // The index does not say which writes a waiter is behind, so it waits until the queue has passed its own ticket.
+            // The index does not say which writes a waiter is behind, so it waits until their queues have passed its own ticket.
             self.isolation.locks.reconsider_all();
         }
         Ok(has_taken)
     }
 
+    fn may_leave_disk(&self, first: &Claim) -> bool {
+        !first.behind.iter().any(|(&id, &ticket)| self.isolation.is_on_disk(id, ticket))
+            && (self.isolation.has_room_for_part(first)
+                || !self.keeps_part_waiting(first.ticket, &first.locks))
+    }
+
     /// A row is missing only if a recovery has accepted its loss.
-    fn pop_overflow(&mut self) -> Result<Option<Parked>> {
-        let overflow = self.isolation.overflow.remove(()).expect("the overflow is not empty");
-        let popped = self.read_queue(overflow.start)?;
-        self.rows.delete(queue_row(self.prefix, overflow.start));
-        for &(resource, _) in &overflow.first.locks {
-            if self.last_claims(resource)?.any == overflow.first.ticket {
-                self.rows.delete(self.index_row(resource));
+    fn pop_overflow(&mut self, id: QueueId) -> Result<Option<Parked>> {
+        let queue = self.isolation.overflow.remove(id).expect("the queue is not empty");
+        let popped = self.read_queue(id, queue.start)?;
+        self.rows.delete(queue_row(self.prefix, id, queue.start));
+        for &(resource, _) in &queue.first.locks {
+            let mut claims = self.last_claims(resource)?;
+            if claims.get(&id).is_some_and(|last| last.any == queue.first.ticket) {
+                claims.remove(&id);
+                match claims.is_empty() {
+                    true => self.rows.delete(self.index_row(resource)),
+                    false => self.rows.save(self.index_row(resource), &claims),
+                }
             }
         }
-        for start in overflow.start + 1..overflow.end {
-            if let Some((ticket, Parked { work, .. })) = self.read_queue(start)? {
-                let first = self.claim_of(ticket, &work);
-                self.isolation.overflow.insert((), Overflow { start, first, ..overflow });
+        for start in queue.start + 1..queue.end {
+            if let Some(QueuedWrite { ticket, behind, parked }) = self.read_queue(id, start)? {
+                let first = self.claim_of(ticket, &parked.work, behind);
+                self.isolation.overflow.insert(id, Overflow { start, first, ..queue });
                 break;
             }
         }
-        Ok(popped.map(|(_, parked)| parked))
+        Ok(popped.map(|write| write.parked))
     }
 
-    fn read_queue(&self, number: u64) -> Result<Option<(Ticket, Parked)>> {
-        self.rows.load(queue_row(self.prefix, number))
+    fn read_queue(&self, id: QueueId, number: u64) -> Result<Option<QueuedWrite>> {
+        self.rows.load(queue_row(self.prefix, id, number))
     }
 
-    fn claim_of(&self, ticket: Ticket, work: &Work) -> Claim {
-        Claim { ticket, locks: work.locks(self.no_locks()).into_vec(), weight: work.weight() }
+    fn claim_of(&self, ticket: Ticket, work: &Work, behind: Rivals) -> Claim {
+        Claim { ticket, locks: work.locks(self.no_locks()).into_vec(), weight: work.weight(), behind }
     }
 
-    fn last_claims(&self, resource: Resource) -> Result<LastClaims> {
+    fn last_claims(&self, resource: Resource) -> Result<BTreeMap<QueueId, LastClaims>> {
         Ok(self.rows.load(self.index_row(resource))?.unwrap_or_default())
     }
 
@@ -164,12 +211,24 @@ impl Applier<'_> {
 }
 
 impl Isolation {
-    pub(super) fn overflow(&self) -> Option<&Overflow> {
-        self.overflow.get(&())
+    /// Whether a write that has joined that queue is still in it.
+    fn is_on_disk(&self, id: QueueId, ticket: Ticket) -> bool {
+        self.overflow.get(&id).is_some_and(|queue| queue.first.ticket <= ticket)
+    }
+
+    fn deciders_awaited_by(&self, claim: &Claim) -> BTreeSet<ShardId> {
+        let holders = self.locks.holders_before_newcomer(&claim.locks);
+        let of_queues = claim.behind.keys().flat_map(|id| &self.overflow[id].deciders).copied();
+        holders.iter().map(|piece| self.pieces[piece].roles.decider).chain(of_queues).collect()
+    }
+
+    fn queue_for(&self, deciders: &BTreeSet<ShardId>) -> QueueId {
+        let same = self.overflow.iter().find(|(_, queue)| queue.deciders == *deciders).map(|(&id, _)| id);
+        same.or_else(|| (0..MAX_QUEUES).find(|id| !self.overflow.contains_key(id))).unwrap_or(MAX_QUEUES - 1)
     }
 
     /// Only the older writes count. A younger one may be waiting for this one, and would never make room.
-    fn has_room_for_part(&self, Claim { ticket, locks, weight }: &Claim) -> bool {
+    fn has_room_for_part(&self, Claim { ticket, locks, weight, .. }: &Claim) -> bool {
         let older = || self.part_weights.range(..ticket);
         let weight_on = |resource| -> usize {
             let claimants = self
@@ -182,13 +241,13 @@ impl Isolation {
             && !MAX_FOR_SHARD.is_passed_by(weight + older().map(|(_, weight)| weight).sum::<usize>())
     }
 
-    /// Damage may have taken the record, and left the rows.
+    /// Damage may have taken the records, and left the rows.
     pub(super) fn drop_overflow(&mut self, prefix: CopyPrefix, batch: &mut WriteBatch) {
-        self.overflow.remove(());
+        self.overflow.keys_where(|_, _| true).into_iter().for_each(|id| _ = self.overflow.remove(id));
         [QUEUE, INDEX].into_iter().for_each(|kind| batch.clear(Space::Graph, prefix.isolation_records(kind)));
     }
 }
 
-fn queue_row(prefix: CopyPrefix, number: u64) -> RawKey {
-    prefix.isolation_record(QUEUE, number.into())
+fn queue_row(prefix: CopyPrefix, id: QueueId, number: u64) -> RawKey {
+    prefix.isolation_record(QUEUE, (u128::from(id) << 64) | u128::from(number))
 }

@@ -116,7 +116,7 @@ impl Applier<'_> {
             .parked
             .values()
             .any(|parked| matches!(parked.work, Work::Part { cut, .. } if self.is_before_cut(cut)))
-            || self.isolation.overflow().is_some_and(|overflow| self.is_before_cut(overflow.lowest_cut()))
+            || self.isolation.overflow.values().any(|queue| self.is_before_cut(queue.lowest_cut()))
     }
 
     /// From format 14 on, a backup's `Settle` holds up no part. It waits only for those that came before it.

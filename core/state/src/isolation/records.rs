@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::footprint::Footprint;
 use super::lock_table::{Claimant, LockTable, PieceId};
 use super::locks::Locks;
-use super::overflow::Overflow;
+use super::overflow::{Overflow, QueueId};
 use super::table::Table;
 use super::unconfirmed::UnconfirmedInverses;
 use crate::StateMachine;
@@ -38,7 +38,7 @@ pub struct Isolation {
     pub(super) peers: Table<b'n', ShardId, Peer>,
     /// Has its one record while work has been [put off](super::pacing) to the next entry.
     pub(super) put_off: Table<b'u', (), ()>,
-    pub(super) overflow: Table<b'v', (), Overflow>,
+    pub(super) overflow: Table<b'v', QueueId, Overflow>,
     /// The [weight](Work::weight) of each plain block's write in `parked`.
     pub(super) part_weights: BTreeMap<Ticket, usize>,
     /// What the entry's steps, or its queue, have taken so far.
@@ -359,8 +359,8 @@ impl Isolation {
 impl StateMachine {
     /// How many pieces, parked writes and decisions the shard has. It needs entries until it has none, since its timers run in them.
     pub fn held_blocks(&self) -> usize {
-        let Isolation { pieces, parked, decisions, .. } = &self.isolation;
-        pieces.len() + parked.len() + decisions.len() + self.isolation.overflow().map_or(0, Overflow::len)
+        let Isolation { pieces, parked, decisions, overflow, .. } = &self.isolation;
+        pieces.len() + parked.len() + decisions.len() + overflow.values().map(Overflow::len).sum::<usize>()
     }
 
     /// For how long the oldest lock has been held, and the shard that must decide its block.

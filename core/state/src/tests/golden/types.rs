@@ -36,7 +36,7 @@ fn the_types_of_all_records_and_messages_are_frozen() {
         liana_lineage::EndedTerm, liana_model::incarnation::PeerRecord,
         liana_model::load::LoadCommand, liana_model::load::Phase, state::LoadState,
         records::Piece, records::Vote, records::Parked, records::Work, records::Decision, records::Opened, records::Way,
-        lock_table::PieceId, overflow::Overflow, overflow::LastClaims, locks::Resource, locks::Mode,
+        lock_table::PieceId, overflow::Overflow, overflow::LastClaims, overflow::QueuedWrite, locks::Resource, locks::Mode,
         // Messages.
         peer::Objection, peer::Relayed, command::ReportedOutcome, liana_model::pipeline::Rejection,
         peer::Message, peer::StreamEvent, peer::Health, Outcome, Refusal, change::Effect, query::Query,

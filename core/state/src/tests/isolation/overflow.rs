@@ -102,11 +102,45 @@ fn neither_the_overflow_nor_a_waiting_backup_holds_up_the_short_queue_of_another
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn the_overflow_of_one_item_does_not_hold_up_that_of_another() {
     let (mut net, [a, ..]) = with_lock();
     send_part(&mut net, [put(a, &large("x"))]);
-    assert!(after_brief_lock(&mut net, &large("y")) == Some(large("y")), "the defect: the write still waits");
+    assert!(after_brief_lock(&mut net, &large("y")) == Some(large("y")), "the write still waits");
+}
+
+#[test]
+fn nor_does_a_megabyte_that_waits_for_many_items() {
+    let mut net = Network::in_newest_format();
+    let (held, [_, b, _]) = (Vec::from_iter(net.ids_on(0).skip(20).take(100)), net.ids());
+    net.send(isolated(held.iter().chain([&b]).map(|&id| put(id, "block"))));
+    send_part(&mut net, held.iter().map(|&id| put(id, &"x".repeat(20 << 10))));
+    assert_eq!(after_brief_lock(&mut net, "plain").unwrap(), "plain");
+    net.assert_nothing_is_held();
+}
+
+/// Sends a plain block whose writes wait together, since they all lie on shard 0.
+fn send_whole(net: &mut Network, writes: impl IntoIterator<Item = Operation>) {
+    let operation = Operation::Block(block_of(writes));
+    let pipelining = Pipelining { run: Run { id: 7, is_first: true }, handling: Handling::Delegated };
+    net.send_to(2, Command::Pipelined(Write { operation, once: None, expires: Millis::MAX }, pipelining));
+    assert!(net.deliver(2, 0) && net.trim(2, 0));
+}
+
+/// Two items have a brief lock. The second write of the first of them needs the stuck item too.
+#[test]
+fn a_write_that_waits_for_two_locks_holds_up_only_the_later_writes_of_its_own_items() {
+    let (mut net, [a, ..]) = with_lock();
+    let [x, y] = [10, 11].map(|at| net.ids_on(0).nth(at).unwrap());
+    send_part(&mut net, [put(a, &large("a"))]);
+    let far = net.ids_on(2).nth(100).unwrap();
+    net.send(isolated([x, y, far].map(|id| put(id, "brief"))));
+    send_part(&mut net, [put(x, &large("1"))]);
+    send_whole(&mut net, [put(x, &large("2")), put(a, "2")]);
+    send_part(&mut net, [put(x, "3"), put(y, &large("y")), put(a, "3")]);
+    net.settle_among(&[0, 2]);
+    assert!([x, y].map(|id| net.data(id).unwrap()) == [large("1"), large("y")]);
+    net.assert_nothing_is_held();
+    assert_eq!([x, a].map(|id| net.data(id).unwrap()), ["3", "3"]);
 }
 
 #[test]

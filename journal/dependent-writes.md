@@ -30,7 +30,7 @@ A write that has waited is refused only if its round trips no longer fit, or if 
 
 - **Conditions on two shards in turn.** Each such block must see the writes of the one before it, which another shard decides. That takes a commit and a message for each block under any protocol that does not speculate, so a long enough pipeline of them is more than the cluster can carry.
 - **Merges into larger objects on two shards in turn, with blocks between them.** A shard must be free to turn those away for their cost, together with the rest of their run, so they go through no outbox. Before format 12, no merge does.
-- **[Retries of blocks that different shards decided](bugs/retried-pipeline-of-blocks-is-shed.md).** Each must return to the shard that has its key.
+- **Retries of blocks that different shards must decide.** Each must return to the shard that has its key. Those that have been made [need no turn](bugs/retried-pipeline-of-blocks-is-shed.md).
 - **A purge behind a link that reaches its list as an inverse write.** It waits for that link's answer, so to clear and refill one such list takes a turn each time.
   The link comes by way of a third shard, so no one path keeps it ahead of the purge. To let the purge go first and delete the link on arrival was not built: its count would be wrong, and backups, undo and retries would all need the new rule.
 

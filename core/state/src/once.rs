@@ -7,6 +7,7 @@
 use liana_engine::{Result, decode};
 use liana_model::block::{BlockReceipt, MAX_WRITES};
 use liana_model::command::{Digest, Operation, Outcome, Refusal};
+use liana_model::format::Format;
 use liana_model::once::{Once, Placement, strong_digest};
 use liana_model::{Millis, ShardId, Version};
 use serde::de::DeserializeOwned;
@@ -69,6 +70,14 @@ impl Applier<'_> {
         };
         if self.applied.has_old_rules() {
             return Ok(Outcome::Refused(Refusal::Overloaded));
+        }
+        // The retry of a block with locks would get just this, so it need not wait for its turn among its connection's writes.
+        if self.applied.format >= Format::BOUNDED
+            && shards.is_empty()
+            && !self.isolation.is_open(digest)
+            && let Some(receipt) = self.find_block_receipt(digest)?
+        {
+            return Ok(Outcome::BlockDone(receipt));
         }
         let is_known = self.isolation.is_open(digest) || self.find_once_key(digest)?.is_some();
         if let Some(delegate) = delegate.filter(|_| !is_known) {

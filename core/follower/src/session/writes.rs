@@ -107,6 +107,7 @@ impl Session {
             group: self.order_group,
             chain: None,
             has_asked: false,
+            is_made: false,
             was_returned: false,
             has_waited: false,
             path: Path::Direct,

@@ -26,10 +26,15 @@ impl WriteJob {
         let (once, shards, delegate) = match (self.request.once, &self.placing, self.path) {
             (Some(once), Placing::Proposed(shards), _) => (once, shards.to_vec(), None),
             (Some(once), _, Path::Delegating(delegate)) => (once, Vec::new(), Some(delegate)),
+            (Some(once), _, Path::Inquiring) => (once, Vec::new(), None),
             _ => return operation.clone(),
         };
         let key = strong_digest(once, operation);
-        let key = if self.path == Path::Delegated { digest_at_delegate(key) } else { key };
+        let key = if matches!(self.path, Path::Inquiring | Path::Delegated) {
+            digest_at_delegate(key)
+        } else {
+            key
+        };
         Operation::Place(Placement { key_shard: self.shard, key, shards, delegate })
     }
 

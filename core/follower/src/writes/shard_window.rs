@@ -27,7 +27,7 @@ const LEEWAY: Millis = 300;
 /// The window never shrinks below this. It is small because every follower has one.
 const MIN_WRITES: usize = 64;
 /// An overdue sample holds nothing back while fewer writes than this are in flight, since slow commits then explain it.
-const FEW_WRITES: usize = 16;
+pub const FEW_WRITES: usize = 16;
 /// One quick sample multiplies the window by at most this.
 const MAX_GROWTH: usize = 4;
 /// This many writes may go together even if the window is full, since it may be full of writes that wait for something else.

@@ -22,6 +22,9 @@
 //! coordinator to [record the delegate](crate::once::Placement) under the key. A retry that comes there is told of the
 //! delegate, and goes there. A follower of an earlier release relays it there instead, if it is in a chain.
 //!
+//! Retries whose first attempts were decided by many shards can share no chain. But the same question, to the coordinator and then to
+//! the delegate, shows whether the block has been made. If so, the retry changes nothing, and is sent out of its turn.
+//!
 //! # Lines
 //!
 //! A block with conditions cannot be delegated, so a pipeline of them that all write one item would take a round trip for each. The

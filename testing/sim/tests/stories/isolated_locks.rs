@@ -225,10 +225,9 @@ fn writes_that_wait_for_a_lock_do_not_hold_back_their_shards_others() -> Checked
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn nor_do_such_links_hold_back_others_between_the_same_shards() -> Checked {
     let (mut cluster, [a, _, c]) = start(sole_voters())?;
     let [locked, other] = [a, next_id(&cluster, 0, a)].map(|id| link_to(&cluster, id, 1));
-    assert!(!waits_beside(&mut cluster, &locked, &other, c)?, "the defect: {other} waits beside {locked}");
+    assert!(!waits_beside(&mut cluster, &locked, &other, c)?, "{other} waits beside {locked}");
     Ok(())
 }

@@ -5,17 +5,23 @@ use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::purge::PurgeTarget;
 use liana_model::{Id, Key, mix64};
 use liana_sim::clients::{FRIEND, LIKES, Read, Reply, TAG};
+use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::blocks::{block, far_apart, ids_in_each_region};
 use crate::fixtures::*;
+use crate::isolated_fixtures;
 use crate::pipelines::{codes, merge, register, send};
 
-fn start_with_round_trips(rtt_ms: f64) -> Checked<Cluster> {
+fn with_round_trips(rtt_ms: f64) -> Setup {
     let mut setup = three_regions();
     setup.spec.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0).for_each(|rtt| *rtt = rtt_ms);
     (setup.workers, setup.spec.shards) = (3, 6);
-    Cluster::ready(setup)
+    setup
+}
+
+fn start_with_round_trips(rtt_ms: f64) -> Checked<Cluster> {
+    Cluster::ready(with_round_trips(rtt_ms))
 }
 
 #[track_caller]
@@ -100,7 +106,6 @@ fn the_rest_of_a_pipeline_of_delegated_blocks_is_retried_together() -> Checked {
 
 /// Each block's first attempt is decided by its own coordinator, to which its retry must return.
 #[test]
-#[ignore = "a known issue"]
 fn blocks_that_were_sent_one_by_one_are_retried_together() -> Checked {
     let mut cluster = start_with_round_trips(150.0)?;
     cluster.clients.allow_failures();
@@ -114,6 +119,46 @@ fn blocks_that_were_sent_one_by_one_are_retried_together() -> Checked {
     }
     assert_eq!(codes(&mut cluster, commands)?, ["ok"; 200]);
     assert_all_succeed(&mut cluster, &writes)
+}
+
+/// The new blocks must keep their order, although the retries between them are sent out of their turn.
+#[test]
+fn new_blocks_between_such_retries_keep_their_order() -> Checked {
+    for new_every in [2, 7] {
+        let mut cluster = start_with_round_trips(150.0)?;
+        let id = |draw| 1 + mix64(draw) % 10;
+        let blocks = (0..100).map(|n| block([put(id(2 * n), n), put(id(2 * n + 1), format!("and {n}"))]));
+        let writes = register(&mut cluster, blocks, true);
+        for (_, &write) in writes.iter().enumerate().filter(|(at, _)| at % new_every != 1) {
+            assert_all_succeed(&mut cluster, &[write])?;
+        }
+        assert_all_succeed(&mut cluster, &writes)?;
+        cluster.audit()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn isolated_and_conditional_blocks_are_retried_together_too() -> Checked {
+    for condition in ["LINK.INCR {id} tally 0 1 ISOLATED", "LINK.CHECK {id} tally 0 ABSENT"] {
+        let (mut cluster, _) = isolated_fixtures::start(with_round_trips(150.0))?;
+        let blocks = Vec::from_iter((0..100).map(|n| {
+            let first = condition.replace("{id}", &(1 + mix64(n) % 10).to_string());
+            format!("{first}; LINK.INCR 99 tally 0 1 ONCE key{n}")
+        }));
+        for block in &blocks {
+            assert_eq!(isolated_fixtures::call(&mut cluster, block)?.code(), None);
+        }
+        let client = cluster.connect(HOME.follower);
+        let retries =
+            Vec::from_iter(blocks.iter().map(|it| isolated_fixtures::send_on(&mut cluster, client, it)));
+        for (count, retry) in (1..).zip(retries) {
+            let reply = cluster.reply(retry)?;
+            assert_eq!(reply.code(), None, "retry {count} with {condition}");
+            assert_eq!(reply.parts()[1].parts()[0], Reply::Integer(count));
+        }
+    }
+    Ok(())
 }
 
 /// Each id's list is cleared, and then links to the next ids, whose own lists are cleared later.

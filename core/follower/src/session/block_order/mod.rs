@@ -10,6 +10,7 @@
 //!
 //! One rule keeps the order. **A write is *held* until each of its [predecessors](queues) has been answered, or has started in
 //! the write's own chain.** Plain writes count as one chain. The [choice of chains](plan) affects only how long writes wait.
+//! A retry of a block that is known to be made changes nothing, so it is not held. It is in no chain, so nothing passes with it.
 //!
 //! Nothing else waits, since a client library shares one connection among many users. Liana's own clients order each session's
 //! writes themselves, and send `CLIENT UNORDERED`, after which no write comes here.
@@ -222,7 +223,9 @@ impl BlockOrder {
             // To ask for a delegate changes no item, so it need not wait.
             if !matches!(job.path, Path::Delegating(_)) {
                 let write = &self.writes[&reply_id];
-                if let Some(obstacle) = self.last_obstacle(&earlier, write.places.kind, write.chain.as_ref())
+                if !job.is_made
+                    && let Some(obstacle) =
+                        self.last_obstacle(&earlier, write.places.kind, write.chain.as_ref())
                 {
                     self.waiters.insert((obstacle, reply_id));
                     self.write(reply_id).held.as_mut().expect("the job was held").job = Some(job);

@@ -26,6 +26,9 @@ impl BlockOrder {
         earlier: &[Predecessor],
         cluster: &Cluster,
     ) -> Option<Chain> {
+        if job.is_made {
+            return None;
+        }
         restore(job, cluster.topology);
         if let Some(line) = self.line_up(job, earlier, cluster) {
             return Some(line);

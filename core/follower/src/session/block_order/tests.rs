@@ -77,6 +77,7 @@ fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bo
         group: 0,
         chain: None,
         has_asked: false,
+        is_made: false,
         was_returned: false,
         has_waited: false,
         taken_at: None,

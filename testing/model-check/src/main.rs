@@ -83,9 +83,14 @@ fn main() -> ExitCode {
             result.is_ok()
         }),
         Command::Transactions { first, races, steps } => (first..first + races).all(|seed| {
-            let result = Scenario::random(seed).check(steps);
-            println!("race {seed}: {}", result.as_ref().map_or_else(String::clone, |it| format!("{it:?}")));
-            result.is_ok()
+            Scenario::random_pair(seed).into_iter().all(|scenario| {
+                let (strain, result) = (scenario.strain, scenario.check(steps));
+                println!(
+                    "race {seed}, {strain:?}: {}",
+                    result.as_ref().map_or_else(String::clone, |it| format!("{it:?}"))
+                );
+                result.is_ok()
+            })
         }),
         Command::Counterexamples => Rule::value_variants().iter().all(|&rule| {
             let (bounds, invariant) = rule.is_needed_for();

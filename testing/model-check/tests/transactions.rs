@@ -25,6 +25,8 @@ fn each_rule_is_needed() {
 #[test]
 fn every_invariant_holds_in_random_races() {
     for seed in 0..30 {
-        Scenario::random(seed).check(10_000).unwrap_or_else(|trace| panic!("seed {seed}: {trace}"));
+        for scenario in Scenario::random_pair(seed) {
+            scenario.check(10_000).unwrap_or_else(|trace| panic!("seed {seed}: {trace}"));
+        }
     }
 }

@@ -8,11 +8,12 @@ use super::graph::Graph;
 use super::locks::{Attempt, Locks, Parked, Piece};
 use super::program::{BlockId, IDS, Id, MAX_BLOCKS, Pair, SHARDS, ShardId, shard_of};
 use super::reads::{self, View};
-use super::scenarios::{Faults, Scenario};
+use super::scenarios::{Faults, Scenario, Strain};
 use super::serial::Record;
 use super::shard::{Command, Entry, Shard};
 use super::{
-    AT_MOST_ONCE, NOTHING_STUCK, OLDEST_IS_DECIDED, READS_ARE_ANSWERED, Rule, SERIALIZABLE, WHOLE_BLOCKS,
+    AT_MOST_ONCE, EVERY_PIECE_VOTES, NOTHING_STUCK, OLDEST_IS_DECIDED, OWN_WRITES_SHOW, READS_ARE_ANSWERED,
+    Rule, SERIALIZABLE, WHOLE_BLOCKS,
 };
 
 const MAX_ATTEMPTS: u8 = 2;
@@ -32,6 +33,10 @@ pub struct Cluster {
     /// For each link of a purged list, the highest version that a delete has named.
     purge_deletes: [[Option<u8>; IDS]; IDS],
     has_had_fault: bool,
+    /// Some shard has been recovered.
+    pub has_had_loss: bool,
+    /// By source, and then by destination: the next delivery is the first since the source's recovery.
+    pub has_new_history: [[bool; SHARDS]; SHARDS],
 }
 
 /// One step of the model.
@@ -51,8 +56,13 @@ pub enum Step {
     Forget(Attempt),
     /// A shard has held a lock for too long.
     Ask(ShardId, Attempt),
-    /// A shard is recovered from a copy that lacks its locks, its decisions and its outbox.
-    Lose(ShardId),
+    /// A piece on the first shard, of the writes that the second orders, has waited too long.
+    GiveUp(ShardId, Attempt, ShardId),
+    /// A shard logs an entry for the waiters that it has left.
+    Serve(ShardId),
+    /// A shard is recovered from a copy that lacks its locks, its decisions and its outbox. The flag says whether the other
+    /// shards still have the rows that asked for those locks, and so deliver them again.
+    Lose(ShardId, bool),
 }
 
 impl Cluster {
@@ -81,6 +91,30 @@ impl Cluster {
         (self.purge_deletes[id][other] != Some(newest)).then_some((pair, newest))
     }
 
+    fn ways_to_give_up(&self) -> impl Iterator<Item = Step> {
+        self.shards.iter().enumerate().flat_map(|(here, shard)| {
+            let waiting = shard.queue.pieces.iter().filter(|piece| piece.hold.is_none());
+            waiting.map(move |piece| Step::GiveUp(here, piece.attempt, piece.ordered_by))
+        })
+    }
+
+    fn lose(&mut self, scenario: &Scenario, lost: ShardId, is_prepared_again: bool) {
+        self.outboxes[lost] = Default::default();
+        self.shards[lost].decisions.clear();
+        self.has_had_loss = true;
+        self.has_new_history[lost] = std::array::from_fn(|to| to != lost);
+        for Piece { attempt, ordered_by, .. } in std::mem::take(&mut self.shards[lost].queue).pieces {
+            let sender =
+                if ordered_by == lost { scenario.blocks[attempt.block].opener() } else { ordered_by };
+            if is_prepared_again && sender != lost {
+                self.outboxes[sender][lost].push_front(Command::Prepare { attempt, ordered_by });
+            }
+        }
+        // A holder asks again and again.
+        let pieces = self.shards.iter_mut().flat_map(|shard| &mut shard.queue.pieces);
+        pieces.filter_map(|piece| piece.hold.as_mut()).for_each(|hold| hold.has_asked = false);
+    }
+
     fn histories(&self) -> [&[View]; SHARDS] {
         self.shards.each_ref().map(|shard| &shard.history[..])
     }
@@ -104,6 +138,12 @@ impl Scenario {
             if shard.queue.pieces.iter().any(|&piece| cluster.can_vote(self, here, piece)) {
                 steps.push(Step::Confirm(here));
             }
+            if self.strain == Strain::Paced
+                && self.has(Rule::PutOffWorkIsTakenUp)
+                && cluster.locks(self, here).has_free_waiter()
+            {
+                steps.push(Step::Serve(here));
+            }
         }
         if self.has_purge() {
             let links = (0..IDS).flat_map(|id| (0..IDS).map(move |other| (id, other)));
@@ -112,6 +152,10 @@ impl Scenario {
         }
         if cluster.has_had_fault {
             self.timers(cluster, steps);
+        }
+        // No other wait may need this to end.
+        if steps.is_empty() && self.strain == Strain::Overflowing && self.has(Rule::WaitersGiveUp) {
+            steps.extend(cluster.ways_to_give_up());
         }
     }
 
@@ -160,17 +204,25 @@ impl Model for Scenario {
     fn actions(&self, cluster: &Cluster, steps: &mut Vec<Step>) {
         self.due_steps(cluster, steps);
         steps.extend((0..self.blocks.len()).filter(|&block| self.may_retry(cluster, block)).map(Step::Send));
+        if self.faults == Faults::Failover {
+            steps.extend(cluster.ways_to_give_up());
+        }
         match self.faults {
             Faults::Failover if !cluster.has_had_fault => self.timers(cluster, steps),
-            Faults::Loss if !cluster.has_had_fault => steps.extend((0..SHARDS).map(Step::Lose)),
+            Faults::Loss if !cluster.has_had_fault => {
+                steps.extend((0..SHARDS).flat_map(|lost| [false, true].map(|again| Step::Lose(lost, again))))
+            }
             _ => {}
         }
     }
 
     fn next_state(&self, before: &Cluster, step: Step) -> Option<Cluster> {
         let mut cluster = before.clone();
-        cluster.has_had_fault |=
-            matches!(step, Step::TimeOut(_) | Step::Forget(_) | Step::Ask(..) | Step::Lose(_));
+        cluster.has_had_fault |= self.faults != Faults::None
+            && matches!(
+                step,
+                Step::TimeOut(_) | Step::Forget(_) | Step::Ask(..) | Step::GiveUp(..) | Step::Lose(..)
+            );
         let decider = |attempt: Attempt| self.blocks[attempt.block].decider();
         let (from, to, command) = match step {
             Step::Send(block) => {
@@ -195,13 +247,12 @@ impl Model for Scenario {
                 cluster.shards[decider(attempt)].decisions.remove(&attempt);
                 return Some(cluster);
             }
-            Step::Lose(lost) => {
-                cluster.outboxes[lost] = Default::default();
-                cluster.shards[lost].decisions.clear();
-                cluster.shards[lost].queue = Default::default();
-                // A holder asks again and again.
-                let pieces = cluster.shards.iter_mut().flat_map(|shard| &mut shard.queue.pieces);
-                pieces.filter_map(|piece| piece.hold.as_mut()).for_each(|hold| hold.has_asked = false);
+            Step::GiveUp(shard, attempt, ordered_by) => {
+                (shard, shard, Command::GiveUp { attempt, ordered_by })
+            }
+            Step::Serve(shard) => (shard, shard, Command::Serve),
+            Step::Lose(lost, is_prepared_again) => {
+                cluster.lose(self, lost, is_prepared_again);
                 return Some(cluster);
             }
         };
@@ -214,7 +265,7 @@ impl Model for Scenario {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        let invariants: [Property<Self>; 6] = [
+        let invariants: [Property<Self>; 8] = [
             Property::always(SERIALIZABLE, |model: &Scenario, cluster: &Cluster| {
                 !model.has_ended_whole(cluster) || cluster.record.is_serializable(model, &cluster.graph)
             }),
@@ -226,12 +277,15 @@ impl Model for Scenario {
                 let has_limit = !model.blocks[0].limiting_shards().is_empty();
                 cluster.has_had_fault
                     || has_limit
+                    || model.strain == Strain::Overflowing
                     || !model.has_ended(cluster)
                     || cluster.record.is_decided(0)
             }),
             Property::always(AT_MOST_ONCE, |_, cluster: &Cluster| {
                 cluster.record.commits.iter().all(|&it| it <= 1)
             }),
+            Property::always(EVERY_PIECE_VOTES, |_, cluster: &Cluster| !cluster.record.lacks_vote),
+            Property::always(OWN_WRITES_SHOW, |_, cluster: &Cluster| !cluster.record.shows_inverses_alone),
             Property::always(WHOLE_BLOCKS, |model: &Scenario, cluster: &Cluster| {
                 !model.has_ended_whole(cluster) || !reads::has_torn_read(model, cluster.histories())
             }),

@@ -75,6 +75,8 @@ pub struct Queue {
     pub parked: Vec<Parked>,
     /// The oldest first.
     pub pieces: Vec<Piece>,
+    /// The [bits](WriteId::bit) of the parked writes that are on disk.
+    on_disk: u16,
 }
 
 /// A queue, with all that is needed to tell who waits for whom.
@@ -84,6 +86,12 @@ pub struct Locks<'a> {
     pub scenario: &'a Scenario,
     pub shard: ShardId,
     pub queue: &'a Queue,
+}
+
+impl Parked {
+    fn bit(self) -> u16 {
+        if let Parked::Write(name) = self { name.bit() } else { 0 }
+    }
 }
 
 impl Piece {
@@ -108,7 +116,17 @@ impl Queue {
         for hold in self.pieces.iter_mut().filter_map(|piece| piece.hold.as_mut()) {
             hold.parked_earlier -= usize::from(place < hold.parked_earlier);
         }
+        self.on_disk &= !self.parked[place].bit();
         self.parked.remove(place)
+    }
+
+    /// Sends the plain writes that are still parked to disk.
+    pub fn overflow(&mut self) {
+        self.on_disk = self.parked.iter().map(|work| work.bit()).sum();
+    }
+
+    fn is_on_disk(&self, work: Parked) -> bool {
+        self.on_disk & work.bit() != 0
     }
 
     /// Notes that the attempt's decider is asked to cancel it, and returns whether that is new.
@@ -123,7 +141,20 @@ impl Locks<'_> {
     /// Whether the work at that place in the queue, or beyond its end, must wait.
     pub fn keeps_parked(self, work: Parked, place: usize) -> bool {
         let (holders, earlier) = self.in_way_of_parked(work, place);
-        !holders.is_empty() || !earlier.is_empty()
+        let is_on_disk = |work: &Parked| self.queue.is_on_disk(*work);
+        let is_behind = is_on_disk(&work) && self.queue.parked[..place].iter().any(is_on_disk);
+        !holders.is_empty() || !earlier.is_empty() || is_behind
+    }
+
+    /// The place of the first parked work that may be done.
+    pub fn first_free(self) -> Option<usize> {
+        self.queue.parked.iter().enumerate().position(|(place, &work)| !self.keeps_parked(work, place))
+    }
+
+    /// Whether any waiter needs nothing but an entry.
+    pub fn has_free_waiter(self) -> bool {
+        self.first_free().is_some()
+            || self.queue.pieces.iter().any(|&piece| piece.hold.is_none() && !self.keeps_waiting(piece))
     }
 
     /// Whether a waiting piece must go on waiting.
@@ -142,11 +173,14 @@ impl Locks<'_> {
         self.queue.pieces.iter().any(is_in_way) || !self.parked_before(piece).is_empty()
     }
 
-    /// The younger attempts whose locks a waiting piece waits for, directly or behind parked writes.
+    /// The younger attempts whose locks a waiting piece waits for, directly or behind parked writes that are in memory.
     pub fn wounded_by(self, piece: Piece) -> BTreeSet<Attempt> {
         let mut holders = self.holders(&self.of_piece(piece));
         let mut places = self.parked_before(piece);
         while let Some(place) = places.pop() {
+            if self.queue.is_on_disk(self.queue.parked[place]) {
+                continue;
+            }
             let (more, earlier) = self.in_way_of_parked(self.queue.parked[place], place);
             holders.extend(more);
             places.extend(earlier);

@@ -30,6 +30,9 @@
 //!
 //! A block of one pair of ids, without a limit, locks nothing. It is made as a single write is.
 //!
+//! A piece that waits can give up at any moment, since a block brings what it has used of its time, and an expiry can hurry it. A
+//! [strained](scenarios::Strain) shard serves its queue over several entries, or keeps plain blocks' writes on disk.
+//!
 //! # The files
 //!
 //! [`program`] has the clients' blocks, [`graph`] the data, [`shard`] the protocol, and [`cluster`] its environment.
@@ -85,16 +88,28 @@ pub enum Rule {
     NeedsNeverFalls,
     /// A block of one pair needs every version until its inverse is confirmed.
     PairBlocksSettle,
+    /// A shard that has left waiters for another entry logs one.
+    PutOffWorkIsTakenUp,
+    /// A piece gives up in the end, since it wounds nobody through a write on disk.
+    WaitersGiveUp,
+    /// A decider aborts the attempts for which a shard has voted before its recovery.
+    RecoveredVotersAreDistrusted,
+    /// A shard that has lost the writes that it orders makes none of the block's inverses either.
+    InversesNeedOwnWrites,
 }
 
 /// Isolated blocks and single writes take effect as if one after another, in an order that respects real time.
 pub const SERIALIZABLE: &str = "strictly serializable";
 /// When nothing more can happen, no lock is held and nothing waits.
 pub const NOTHING_STUCK: &str = "nothing is stuck";
-/// With no fault, the oldest block is decided at its first attempt.
+/// With no fault and no write on disk, the oldest block is decided at its first attempt.
 pub const OLDEST_IS_DECIDED: &str = "the oldest block is decided";
 /// No block is committed twice.
 pub const AT_MOST_ONCE: &str = "at most once";
+/// Even after a loss, no block is committed unless each of its pieces has voted.
+pub const EVERY_PIECE_VOTES: &str = "every piece votes";
+/// Even after a loss, a shard shows a block only if it has made the writes that it orders. A recovery lists partial blocks by that.
+pub const OWN_WRITES_SHOW: &str = "a block shows only with the shard's own writes";
 /// Promise 11, for any states that lagging caches may have.
 pub const WHOLE_BLOCKS: &str = "atomic reads see whole blocks";
 /// The rule refuses no read for ever.

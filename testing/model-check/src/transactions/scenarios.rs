@@ -8,7 +8,9 @@ use stateright::{Checker, HasDiscoveries, Model};
 use super::graph::Graph;
 use super::program::Write::{Add, AddWithLimit, CheckLink, CheckObject, Delete, Purge, Put, Remove};
 use super::program::{Block, BlockId, Id, Pair, SHARDS, Write, WriteId};
-use super::{AT_MOST_ONCE, NOTHING_STUCK, Rule, SERIALIZABLE, WHOLE_BLOCKS};
+use super::{
+    AT_MOST_ONCE, EVERY_PIECE_VOTES, NOTHING_STUCK, OWN_WRITES_SHOW, Rule, SERIALIZABLE, WHOLE_BLOCKS,
+};
 
 /// The links that a scenario may name. They join each two shards in each direction, but for one, and the last lies on one shard.
 const PAIRS: [Pair; 6] = [Pair(0, 1), Pair(2, 0), Pair(1, 2), Pair(1, 3), Pair(0, 5), Pair(0, 3)];
@@ -24,6 +26,17 @@ pub enum Faults {
     Loss,
 }
 
+/// How a shard bounds the time and the memory that its queue takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Strain {
+    /// It need not.
+    None,
+    /// An entry serves only one waiter.
+    Paced,
+    /// Each plain write that has to wait goes to disk, and all share one queue there, which is the worst case.
+    Overflowing,
+}
+
 /// A start, and the blocks that race from there in every order.
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -35,6 +48,8 @@ pub struct Scenario {
     pub clocks: [u8; SHARDS],
     /// What can go wrong.
     pub faults: Faults,
+    /// It is the same on all shards.
+    pub strain: Strain,
     /// A rule that is switched off.
     pub without: Option<Rule>,
     /// Check no other invariant.
@@ -65,7 +80,15 @@ fn limited(pair: Pair, list: Id, limit: u8) -> Write {
 impl Scenario {
     fn new(links: &[Pair], blocks: &[Block]) -> Scenario {
         let (graph, blocks) = (Graph::with(&[0, 1, 2], links), blocks.to_vec());
-        Scenario { graph, blocks, clocks: [0; SHARDS], faults: Faults::None, without: None, only: None }
+        Scenario {
+            graph,
+            blocks,
+            clocks: [0; SHARDS],
+            faults: Faults::None,
+            strain: Strain::None,
+            without: None,
+            only: None,
+        }
     }
 
     /// A race that the whole protocol survives, and the invariant that fails in it without the rule.
@@ -73,6 +96,7 @@ impl Scenario {
         let [of_0_at_0, of_0_at_2, of_2_at_1, of_3_at_1, ..] = PAIRS;
         let exists = |id| CheckObject { id, exists: true };
         let race = |blocks: &[Block]| Scenario::new(&[], blocks);
+        let with_loss = |block| Scenario { faults: Faults::Loss, ..race(&[block]) };
         let both = isolated(&[Put(0), Put(1)]);
         let like = isolated(&[Add(of_0_at_2), exists(0)]);
         match rule {
@@ -115,18 +139,32 @@ impl Scenario {
                 (Scenario::new(&[of_2_at_1], &blocks), SERIALIZABLE)
             }
             Rule::RetriesJoin => (Scenario { faults: Faults::Failover, ..race(&[both]) }, AT_MOST_ONCE),
-            Rule::HoldersAsk => (Scenario { faults: Faults::Loss, ..race(&[both]) }, NOTHING_STUCK),
+            Rule::HoldersAsk => (with_loss(both), NOTHING_STUCK),
             Rule::LocksLowerSafe => (Scenario { clocks: [9, 0, 0], ..race(&[both]) }, WHOLE_BLOCKS),
             Rule::AbsenceNeeds => (race(&[isolated(&[Put(0), Delete(1)])]), WHOLE_BLOCKS),
             Rule::NeedsNeverFalls => (race(&[both, plain(&[Put(1)])]), WHOLE_BLOCKS),
             Rule::PairBlocksSettle => {
                 (Scenario { clocks: [0, 9, 0], ..race(&[isolated(&[Add(of_0_at_0)])]) }, WHOLE_BLOCKS)
             }
+            Rule::PutOffWorkIsTakenUp => {
+                let blocks = [both, plain(&[Put(0)]), plain(&[Delete(0)])];
+                (Scenario { strain: Strain::Paced, ..race(&blocks) }, NOTHING_STUCK)
+            }
+            Rule::WaitersGiveUp => {
+                let join = isolated(&[Put(2), limited(Pair(0, 3), 0, 1)]);
+                let check = isolated(&[CheckLink { pair: of_0_at_0, exists: false }, Put(2)]);
+                let blocks = [join, check, plain(&[Add(of_0_at_0)])];
+                (Scenario { strain: Strain::Overflowing, ..race(&blocks) }, NOTHING_STUCK)
+            }
+            Rule::RecoveredVotersAreDistrusted => {
+                (with_loss(isolated(&[Put(0), Put(1), Put(2)])), EVERY_PIECE_VOTES)
+            }
+            Rule::InversesNeedOwnWrites => (with_loss(isolated(&[Put(2), Add(of_2_at_1)])), OWN_WRITES_SHOW),
         }
     }
 
     /// Three blocks with no fault, or two with one.
-    pub fn random(seed: u64) -> Scenario {
+    fn random(seed: u64) -> Scenario {
         let rng = &mut StdRng::seed_from_u64(seed);
         let faults =
             *[Faults::None, Faults::None, Faults::Failover, Faults::Loss].choose(rng).expect("not empty");
@@ -138,7 +176,21 @@ impl Scenario {
         let objects: Vec<_> = (0..SHARDS).filter(|_| rng.random_bool(0.7)).collect();
         let links: Vec<_> = pairs.into_iter().filter(|_| rng.random_bool(0.4)).collect();
         let clocks = [(); SHARDS].map(|()| *[0, 0, 1, 2, 20].choose(rng).expect("not empty"));
-        Scenario { graph: Graph::with(&objects, &links), blocks, clocks, faults, without: None, only: None }
+        Scenario {
+            graph: Graph::with(&objects, &links),
+            blocks,
+            clocks,
+            faults,
+            strain: Strain::None,
+            without: None,
+            only: None,
+        }
+    }
+
+    /// The race of that seed, without strain and then with one kind of it.
+    pub fn random_pair(seed: u64) -> [Scenario; 2] {
+        let strain = if seed.is_multiple_of(2) { Strain::Paced } else { Strain::Overflowing };
+        [Scenario::random(seed), Scenario { strain, ..Scenario::random(seed) }]
     }
 
     /// Visits every state, or stops after about `most_steps`. It fails with a violated invariant and its trace.

@@ -17,6 +17,10 @@ pub struct Record {
     pub steps_left: [u8; MAX_BLOCKS],
     /// What each write found.
     pub found: [[Option<WriteId>; MAX_BLOCKS]; MAX_BLOCKS],
+    /// A block has been committed without the vote of one of its pieces.
+    pub lacks_vote: bool,
+    /// A shard has made a block's inverses without the writes that it orders.
+    pub shows_inverses_alone: bool,
 }
 
 /// An isolated block, or one write of a plain block.

@@ -6,7 +6,7 @@
 use super::{Command, Entry};
 use crate::transactions::Rule;
 use crate::transactions::locks::Attempt;
-use crate::transactions::program::ShardId;
+use crate::transactions::program::{SHARDS, ShardId};
 
 /// What a piece says of its conditions. The highest counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -25,7 +25,8 @@ pub enum Verdict {
 pub struct Decision {
     /// The row is kept only so that a late vote is released before a timeout.
     pub is_aborted: bool,
-    votes: usize,
+    /// How many each shard has sent. The server knows only their sum, and who has sent any.
+    votes: [u8; SHARDS],
     judgments: usize,
     verdict: Verdict,
     needs: u8,
@@ -39,14 +40,10 @@ impl Entry<'_> {
         if row.is_aborted {
             return self.send(from, Command::Abort(attempt));
         }
-        *row = Decision {
-            votes: row.votes + 1,
-            verdict: row.verdict.max(verdict),
-            needs: row.needs.max(version),
-            ..*row
-        };
+        row.votes[from] += 1;
+        *row = Decision { verdict: row.verdict.max(verdict), needs: row.needs.max(version), ..*row };
         let row = *row;
-        if row.votes < block.pieces().len() {
+        if usize::from(row.votes.iter().sum::<u8>()) < block.pieces().len() {
             return;
         }
         let limiting = block.limiting_shards();
@@ -79,12 +76,24 @@ impl Entry<'_> {
             record.is_refused[attempt.block] |= row.verdict == Verdict::Refuse;
             return block.shards().into_iter().for_each(|shard| self.send(shard, Command::Abort(attempt)));
         }
+        let pieces_on = |shard| block.pieces().into_iter().filter(|piece| piece.1 == shard).count();
+        record.lacks_vote |= (0..SHARDS).any(|shard| usize::from(row.votes[shard]) < pieces_on(shard));
         record.commits[attempt.block] += 1;
         record.steps_left[attempt.block] = block.pieces().len() as u8;
         self.commit_here(self.here, attempt, row.needs, 0);
         let (here, version) = (self.here, self.shard().version);
         for shard in block.shards().into_iter().filter(|&shard| shard != here) {
             self.send(shard, Command::Commit { attempt, needs: row.needs, version });
+        }
+    }
+
+    /// The shard may have lost the locks for which it has voted, and would vote again if it were sent its `Prepare` again.
+    pub(super) fn distrust_votes_of(&mut self, recovered: ShardId) {
+        let rows = self.shard().decisions.iter().filter(|(_, row)| row.votes[recovered] > 0);
+        for attempt in Vec::from_iter(rows.map(|(&attempt, _)| attempt)) {
+            if self.scenario.has(Rule::RecoveredVotersAreDistrusted) {
+                self.cancel(recovered, attempt);
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use super::cluster::Cluster;
 use super::locks::{Attempt, Locks, Parked, Queue};
 use super::program::{BlockId, IDS, Item, Pair, SHARDS, ShardId, WriteId};
 use super::reads::{Stamps, UNSETTLED, View};
-use super::scenarios::Scenario;
+use super::scenarios::{Scenario, Strain};
 
 pub use decider::{Decision, Verdict};
 
@@ -43,6 +43,10 @@ pub enum Command {
     Commit { attempt: Attempt, needs: u8, version: u8 },
     /// Releases the attempt's locks.
     Abort(Attempt),
+    /// A piece that waits has run out of time.
+    GiveUp { attempt: Attempt, ordered_by: ShardId },
+    /// The queue has waiters that an earlier entry has left.
+    Serve,
 }
 
 /// A shard's replicated state, apart from its objects and links.
@@ -78,6 +82,7 @@ pub struct Entry<'a> {
     own_commands: VecDeque<Command>,
     /// The version that the next change gets.
     version: u8,
+    has_served: bool,
 }
 
 impl Shard {
@@ -93,12 +98,19 @@ impl Entry<'_> {
     /// Applies a command that `from` has sent to `here`, and all that it sets free.
     pub fn apply(scenario: &Scenario, cluster: &mut Cluster, from: ShardId, here: ShardId, command: Command) {
         let version = cluster.shards[here].version + 1;
-        let mut entry = Entry { scenario, cluster, here, own_commands: VecDeque::new(), version };
+        let mut entry =
+            Entry { scenario, cluster, here, own_commands: VecDeque::new(), version, has_served: false };
+        if std::mem::take(&mut entry.cluster.has_new_history[from][here]) {
+            entry.distrust_votes_of(from);
+        }
         entry.run(from, command);
         entry.serve_queue();
         while let Some(command) = entry.own_commands.pop_front() {
             entry.run(here, command);
             entry.serve_queue();
+        }
+        if scenario.strain == Strain::Overflowing {
+            entry.shard().queue.overflow();
         }
         entry.publish(version);
     }
@@ -119,6 +131,8 @@ impl Entry<'_> {
             Command::Cancel(attempt) => self.cancel(from, attempt),
             Command::Commit { attempt, needs, version } => self.commit_here(from, attempt, needs, version),
             Command::Abort(attempt) => self.release(attempt),
+            Command::GiveUp { attempt, ordered_by } => self.give_up(attempt, ordered_by),
+            Command::Serve => {}
         }
     }
 
@@ -142,12 +156,7 @@ impl Entry<'_> {
     }
 
     fn serve_queue(&mut self) {
-        loop {
-            let locks = self.locks();
-            let mut parked = locks.queue.parked.iter().enumerate();
-            let Some(place) = parked.position(|(place, &work)| !locks.keeps_parked(work, place)) else {
-                break;
-            };
+        while let Some(place) = self.locks().first_free().filter(|_| self.may_serve()) {
             let work = self.shard().queue.unpark(place);
             // A purge spares the links of its own version, so it must not share that of the commit which has freed it.
             self.version = self.shard().version + 1;
@@ -156,6 +165,11 @@ impl Entry<'_> {
         self.grant_locks();
         self.raise_peaks();
         self.wound();
+    }
+
+    /// Whether the entry may serve one more waiter, which then counts as served.
+    fn may_serve(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_served, true) || self.scenario.strain != Strain::Paced
     }
 
     /// Shows the entry's changes to the caches.

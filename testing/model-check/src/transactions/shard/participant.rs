@@ -8,14 +8,28 @@ use crate::transactions::program::{IDS, Id, ShardId, shard_of};
 impl Entry<'_> {
     pub(super) fn enqueue(&mut self, attempt: Attempt, ordered_by: ShardId) {
         let pieces = &mut self.shard().queue.pieces;
-        pieces.push(Piece { attempt, ordered_by, hold: None });
-        pieces.sort_by_key(|piece| (piece.attempt, piece.ordered_by));
+        // A recovered shard may send a `Prepare` again.
+        if let Err(place) =
+            pieces.binary_search_by_key(&(attempt, ordered_by), |it| (it.attempt, it.ordered_by))
+        {
+            pieces.insert(place, Piece { attempt, ordered_by, hold: None });
+        }
+    }
+
+    /// The piece will never vote. If it is the first, no other shard has heard of its attempt.
+    pub(super) fn give_up(&mut self, attempt: Attempt, ordered_by: ShardId) {
+        let block = &self.scenario.blocks[attempt.block];
+        if !block.is_eager && (block.opener(), ordered_by) == (self.here, self.here) {
+            return self.release(attempt);
+        }
+        self.shard().queue.pieces.retain(|piece| (piece.attempt, piece.ordered_by) != (attempt, ordered_by));
+        self.tell_decider(attempt, Command::Cancel(attempt));
     }
 
     pub(super) fn grant_locks(&mut self) {
         for place in 0..self.shard().queue.pieces.len() {
             let piece = self.shard().queue.pieces[place];
-            if piece.hold.is_none() && !self.locks().keeps_waiting(piece) {
+            if piece.hold.is_none() && !self.locks().keeps_waiting(piece) && self.may_serve() {
                 if self.is_refused_by_opener(piece) {
                     self.cluster.record.is_refused[piece.attempt.block] = true;
                     self.release(piece.attempt);
@@ -156,6 +170,15 @@ impl Entry<'_> {
             piece.attempt == attempt && (is_whole || piece.ordered_by == here || piece.ordered_by == from)
         };
         let pieces: Vec<_> = self.shard().queue.pieces.extract_if(.., is_due).collect();
+        let is_writer =
+            scenario.writes_of(attempt.block).any(|(_, it)| it.shards().0 == here && !it.items().is_empty());
+        let has_own_writes = pieces.iter().any(|piece| piece.ordered_by == here && piece.hold.is_some());
+        if self.cluster.has_had_loss && is_writer && !has_own_writes && !pieces.is_empty() {
+            if scenario.has(Rule::InversesNeedOwnWrites) {
+                return;
+            }
+            self.cluster.record.shows_inverses_alone = true;
+        }
         let mut writes: Vec<_> = pieces.iter().flat_map(|piece| piece.writes(scenario, here)).collect();
         writes.sort_by_key(|&(name, _)| name);
         for (name, write) in writes {

@@ -1,6 +1,7 @@
 //! A link whose inverse lies on another shard.
 
 use liana_model::command::LinkAssignment;
+use liana_model::pipeline::{Handling, Pipelining, Run};
 
 use super::*;
 
@@ -146,5 +147,29 @@ fn a_delete_that_finds_its_link_only_on_the_destination_answers_1_and_so_does_it
         let first = delete(1);
         assert_eq!([first, delete(1), delete(2)], [(1, first.1), first, (0, first.1)]);
         assert_eq!(first.1 > 0, names_destination);
+    }
+}
+
+/// Replicas of every release must number their outboxes alike when they apply a log of those formats.
+#[test]
+fn a_relayed_link_that_is_refused_takes_an_outbox_number_in_formats_10_to_12() {
+    for (format, padding) in [(Format::SAFEGUARDS, 1), (Format::STRICT, 1), (Format::EXACT, 0)] {
+        let (mut own, mut relay) = source_and_destination();
+        own.apply_entry(EntryPayload { format, elapsed: 10, ..EntryPayload::default() });
+        relay.apply_entry(EntryPayload { format, ..EntryPayload::default() });
+        let (id1, id2) = (own.some_id(), relay.some_id());
+        let operation = Operation::Link {
+            id1,
+            kind: FOLLOWS,
+            id2,
+            edit: LinkEdit::Add { time: None, data: Bytes::new() },
+        };
+        let handling = Handling::Relayed { to: own.number(), expires: 0 };
+        let pipelining = Pipelining { run: Run { id: 1, is_first: true }, handling };
+        relay.apply(Command::Pipelined(Write { operation, once: None, expires: Millis::MAX }, pipelining));
+        relay.deliver_all(&mut own);
+        assert_eq!(relay.state.outbox_backlog(own.number()).count(), 1);
+        assert!(own.link_times(Key::list(id1, FOLLOWS.id)).is_empty());
+        assert_eq!(own.state.outbox_backlog(relay.number()).count(), padding, "format {format}");
     }
 }

@@ -33,6 +33,30 @@ impl Shard {
     }
 }
 
+/// Replicas of every release must number their outboxes alike when they apply a log of those formats.
+#[test]
+fn a_link_that_a_purge_spares_takes_an_outbox_number_in_formats_10_to_12() {
+    for (format, padding) in
+        [(Format::COMPACT_FEED, 0), (Format::SAFEGUARDS, 1), (Format::STRICT, 1), (Format::EXACT, 0)]
+    {
+        let (mut source, destination) = source_and_destination();
+        let (id, other) = (source.some_id(), destination.some_id());
+        source.apply_entry(EntryPayload { format, ..EntryPayload::default() });
+        source.add_link(id, FOLLOWS, other, 1);
+        source.purge(id);
+        let (&version, purge) = source.state.purges.unfinished.first_key_value().unwrap();
+        let step = Reader::new(source.engine.snapshot()).purge_step(
+            source.state.prefix,
+            (version, purge),
+            &mut 1000,
+        );
+        source.add_link(id, FOLLOWS, other, 2);
+        source.apply(Command::PurgeSteps(vec![step.unwrap()]));
+        assert_eq!(source.link_times(Key::list(id, FOLLOWS.id)), [2]);
+        assert_eq!(source.state.outbox_backlog(destination.number()).count(), 2 + padding, "format {format}");
+    }
+}
+
 #[test]
 fn each_link_keeps_the_version_of_its_last_write_while_its_list_grows_and_shrinks() {
     let mut shard = Shard::new(0);

@@ -114,7 +114,8 @@ fn nor_does_a_megabyte_that_waits_for_many_items() {
     let (held, [_, b, _]) = (Vec::from_iter(net.ids_on(0).skip(20).take(100)), net.ids());
     net.send(isolated(held.iter().chain([&b]).map(|&id| put(id, "block"))));
     send_part(&mut net, held.iter().map(|&id| put(id, &"x".repeat(20 << 10))));
-    assert_eq!(after_brief_lock(&mut net, "plain").unwrap(), "plain");
+    let data = "y".repeat(20 << 10);
+    assert!(after_brief_lock(&mut net, &data) == Some(data), "the write still waits");
     net.assert_nothing_is_held();
 }
 

@@ -111,9 +111,11 @@ fn the_overflow_of_one_item_does_not_hold_up_that_of_another() {
 #[test]
 fn nor_does_a_megabyte_that_waits_for_many_items() {
     let mut net = Network::in_newest_format();
-    let (held, [_, b, _]) = (Vec::from_iter(net.ids_on(0).skip(20).take(100)), net.ids());
+    let held = Vec::from_iter(net.ids_on(0).skip(20).take(100));
+    let b = net.ids_on(1).find(|&id| id > held[99]).unwrap();
     net.send(isolated(held.iter().chain([&b]).map(|&id| put(id, "block"))));
     send_part(&mut net, held.iter().map(|&id| put(id, &"x".repeat(20 << 10))));
+    assert!(held.iter().all(|&id| net.data(id).is_none()));
     let data = "y".repeat(20 << 10);
     assert!(after_brief_lock(&mut net, &data) == Some(data), "the write still waits");
     net.assert_nothing_is_held();

@@ -7,7 +7,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Refusals and delays
 
-- A standalone server that is stopped within a moment of `liana reconfigure` has not saved that config beside its store. If it then starts with other ports, it takes the old ones from the store, and `advertise` refuses until the next restart. That happened twice, and not after a pause of 2 s.
 - A handover of a primary to a region that is about 270 ms from the other voters may hide a committed write there for over the one second that the simulator allows. `liana-sim --seeds 440023778` shows 1.3 s at commit 1092c11a, whose further messages only change the timing. It was not reproduced without them.
 - `liana follow` once exited with "Connection reset" while it and Liana were killed at random. It was not traced.
 - A first `liana changes` into a pipe of another user begins with an empty line, since it may not mark that pipe.

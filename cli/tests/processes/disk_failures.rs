@@ -472,6 +472,21 @@ fn a_bulk_load_of_small_objects_that_fit_the_disk_is_made() {
     assert_eq!(Client::connect(&env.address()).data("1007 FRESH").unwrap(), "u7");
 }
 
+/// Random rows take as much room when they are staged as in tables, and here that is more than the whole disk.
+#[test]
+fn a_bulk_load_that_would_fill_the_disk_as_it_is_staged_is_abandoned_and_its_room_is_freed() {
+    let env = TestEnv::new();
+    let _volume = small_disk(&env, "size=200m");
+    let _server = env.serve("--threads 2");
+    let noise = || String::from_iter(std::iter::repeat_with(fastrand::alphanumeric).take(1000));
+    let rows = (1000..221_000).map(|id| format!("{id},{}\n", noise()));
+    fs::write(env.path("rows.csv"), String::from("id,data\n") + &String::from_iter(rows)).unwrap();
+    let refusal =
+        env.run_failing(&format!("import --bulk --objects doc rows.csv --connect {}", env.address()));
+    assert!(refusal.contains("the load's tables need"), "{refusal}");
+    Client::connect(&env.address()).write_with_retries("OBJ.PUT 1 post new");
+}
+
 /// Together the documents compress to almost nothing, but a block of a table holds only one or two.
 #[test]
 fn a_bulk_load_of_similar_documents_that_would_fill_the_disk_is_abandoned() {

@@ -55,7 +55,7 @@ impl Leader {
     }
 
     /// A number that changes whenever a compaction may have become able to free more space: when the graph has changed,
-    /// a feed has been trimmed, or a read view has been closed.
+    /// a feed has been trimmed, a bulk load has dropped its staged rows, or a read view has been closed.
     ///
     /// It is `None` while a read view is open. A compaction must keep all that the view can see, so it would need room for
     /// a copy of the deleted rows, and would free nothing.
@@ -63,10 +63,12 @@ impl Leader {
         if self.scans.read_views() > 0 {
             return None;
         }
-        let feeds = self.store().replicas().map(|replica| replica.feed_info());
-        Some(feeds.fold(0u64, |sum, feed| {
-            sum.wrapping_add(feed.entries_added).wrapping_add(feed.trimmed_through.version)
-        }))
+        let of_replicas = self.store().replicas().flat_map(|replica| {
+            let (feed, load) = (replica.feed_info(), replica.load_status());
+            let ended_load = if load.phase.is_under_way() { 0 } else { load.number };
+            [feed.entries_added, feed.trimmed_through.version, ended_load]
+        });
+        Some(of_replicas.fold(0, u64::wrapping_add))
     }
 
     /// What the controller is doing, if this worker runs it.

@@ -177,7 +177,7 @@ impl Load<'_> {
         begin(0).await.context("shard 0")?;
         self.cluster.on_every_shard(begin).await?;
         eprintln!("Sending the sorted rows to the shards");
-        let staged = stage(self, runs, in_flight.limit()).await?;
+        let staged = stage(self, runs, in_flight.limit(), connect).await?;
         room::check(&staged, connect).await?;
         define_link_types(self.cluster, &types).await?;
         before_close().await?;

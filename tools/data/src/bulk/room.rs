@@ -67,8 +67,11 @@ fn compressed_size(rows: &[(impl AsRef<[u8]>, Bytes)]) -> usize {
     total
 }
 
+/// Returns the least room that a leader would have left.
+///
 /// A leader that gives no figure is of an earlier release, or fails the load's own check of the nodes.
-pub async fn check(staged: &[Staged], connect: &ConnectArgs) -> Result<()> {
+pub async fn check(staged: &[Staged], connect: &ConnectArgs) -> Result<u64> {
+    let mut least_left = u64::MAX;
     for report in connect.discover_nodes().await?.leaders_reports().await {
         let shards = report.replicas.iter().filter_map(|replica| staged.get(usize::from(replica.shard)));
         let tables: u64 = shards.map(|it| it.table_bytes).sum();
@@ -76,11 +79,12 @@ pub async fn check(staged: &[Staged], connect: &ConnectArgs) -> Result<()> {
         let (needed, free) = (tables + tables / 10, report.disk_free_bytes.unwrap_or(u64::MAX));
         ensure!(
             needed <= free,
-            "the load's tables need about {} on the disk of {}, which has {} free",
+            "the load's tables need at least {} on the disk of {}, which has {} free",
             HumanBytes(needed),
             report.node,
             HumanBytes(free)
         );
+        least_left = least_left.min(free - needed);
     }
-    Ok(())
+    Ok(least_left)
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use liana_admin::ConnectArgs;
 use liana_model::load::Phase;
 use liana_model::load::chunk::ChunkWriter;
 use tokio::sync::mpsc;
@@ -26,6 +27,9 @@ const MAX_WINDOW: usize = 32 << 20;
 /// A chunk that takes longer than this has waited in a queue, and may soon time out there.
 const SLOW_ANSWER: Duration = Duration::from_secs(2);
 
+/// Each check of the leaders' room waits until all chunks are answered, so they must not come too often.
+const MIN_ROOM_BETWEEN_CHECKS: u64 = 8 << 20;
+
 /// What one shard has been sent.
 #[derive(Clone, Copy, Default)]
 pub struct Staged {
@@ -44,17 +48,37 @@ struct Chunk {
 }
 
 /// Returns what each shard has been sent. At most `max_in_flight` chunks are unanswered.
-pub async fn stage(load: Load<'_>, runs: Arc<[Run]>, max_in_flight: usize) -> Result<Vec<Staged>> {
-    let progress = Progress::new(runs.iter().map(Run::bytes).sum());
+///
+/// It fails as soon as the tables of what has been sent would not fit. A leader whose disk the chunks had filled could not even
+/// abandon the load.
+pub async fn stage(
+    load: Load<'_>,
+    runs: Arc<[Run]>,
+    max_in_flight: usize,
+    connect: &ConnectArgs,
+) -> Result<Vec<Staged>> {
+    let total_bytes: u64 = runs.iter().map(Run::bytes).sum();
+    let progress = Progress::new(total_bytes);
     let mut chunks = start_merging(runs, load.cluster.shards.end);
     let mut staged = vec![Staged::default(); load.cluster.shards.len()];
     let mut in_flight = FuturesUnordered::new();
     // The window grows and shrinks as TCP's does in its slow start, since a command must be answered within seconds.
     let (mut window, mut bytes_in_flight, mut shrunk_at) = (8 * CHUNK_BYTES, 0, Instant::now());
+    let mut room_until_check = 0;
     loop {
+        if room_until_check == 0 && in_flight.is_empty() {
+            let percent = 100 * progress.bar.position() / total_bytes.max(1);
+            let room = room::check(&staged, connect)
+                .await
+                .with_context(|| format!("after about {percent}% of the rows"))?;
+            room_until_check = MIN_ROOM_BETWEEN_CHECKS.max(room / 2);
+        }
+        let may_send = room_until_check > 0 && bytes_in_flight < window && in_flight.len() < max_in_flight;
         tokio::select! {
-            Some(chunk) = chunks.recv(), if bytes_in_flight < window && in_flight.len() < max_in_flight => {
+            Some(chunk) = chunks.recv(), if may_send => {
                 let chunk: Chunk = chunk?;
+                // A chunk is kept in the log and staged, beside its tables.
+                room_until_check = room_until_check.saturating_sub(2 * chunk.bytes.len() as u64 + chunk.table_bytes);
                 let of_shard = &mut staged[usize::from(chunk.shard)];
                 bytes_in_flight += chunk.bytes.len();
                 of_shard.bytes += chunk.bytes.len() as u64;

@@ -600,6 +600,7 @@ fn each_list_that_may_end_longer_than_it_ever_was_is_named() {
         let named = report.lines().filter_map(|line| line.split_once("if it has one: list "));
         let named = named.map(|(_, list)| list.trim_end_matches(" member").parse::<u64>().unwrap());
         assert_eq!(Vec::from_iter(named), expected, "{report}");
+        assert!(report.contains(&format!("Check the {} lists above", expected.len())), "{report}");
     }
     let length = |&group: &u64| db.call::<(u64, u64)>(&format!("LINK.COUNT {group} member FRESH")).1 > 1;
     assert_eq!(Vec::from_iter(groups().filter(length)), expected);
@@ -811,5 +812,5 @@ fn nor_is_anything_else_for_each_item() {
     let peak = peak_of_undo(|db| {
         _ = db.write_all((0..400_000).map(|fan| format!("LINK.ADD {} fans {fan}", fan % LARGE_OBJECTS)))
     });
-    assert!(peak < LARGE_OBJECTS, "the defect: {peak} MiB");
+    assert!(peak < 80, "the defect: {peak} MiB");
 }

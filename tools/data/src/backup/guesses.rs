@@ -18,7 +18,7 @@ pub struct InexactArgs {
 }
 
 /// An item whose state at the moment is not certain.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub struct Guess {
     pub item: Item,
     /// The doubt about this item arose after this time.

@@ -32,7 +32,7 @@ impl Feeds {
         &mut self,
         cluster: &Cluster,
         mut keep: impl FnMut(Shard, Bytes) -> Result<()>,
-        mut visit: impl FnMut(Shard, Event),
+        mut visit: impl FnMut(Shard, Event) -> Result<()>,
     ) -> Result<()> {
         let mut failures = 0;
         loop {
@@ -41,10 +41,7 @@ impl Feeds {
                 let batch = self.tail.next_batch(cluster, &mut round).await.context(WRITTEN_SINCE_UNKNOWN)?;
                 for (shard, run) in batch.runs {
                     if let Some(decoder) = self.decoders.get_mut(usize::from(shard)) {
-                        decoder.read(&run, |event| {
-                            visit(shard, event);
-                            Ok(())
-                        })?;
+                        decoder.read(&run, |event| visit(shard, event))?;
                     }
                     keep(shard, run)?;
                 }

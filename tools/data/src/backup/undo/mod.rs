@@ -10,8 +10,10 @@
 //! A purge ends no watch of a link that it does not find, and may run on another shard. So the command then reads the feeds
 //! once more, and deletes again each link that it has brought back to such a list.
 
+mod cached_file;
 mod expiring_links;
 mod feeds;
+mod items;
 mod plan;
 mod stash;
 mod window;
@@ -31,7 +33,7 @@ use redis::{Cmd, Value, cmd};
 use tokio::sync::Semaphore;
 
 use self::feeds::{Feeds, WRITTEN_SINCE_UNKNOWN};
-use self::plan::{Earlier, Plan, Stage, Verdict};
+use self::plan::{Earlier, Plan, Planned, Stage, Verdict};
 use self::window::Window;
 use super::archive::{Full, damaged};
 use super::coverage::{Coverage, Reach};
@@ -98,15 +100,14 @@ pub fn run(Args { place, from, to, kind, keep_erased, dry_run, inexact, connect 
         let (history, feeds, window) = read.context("nothing was changed")?;
         let plan = Plan::new(&history, window, kind.as_deref(), erased)?;
         inexact
-            .check(&plan.guesses(), from, "Choose another --from or --type")
+            .check(&plan.guesses()?, from, "Choose another --from or --type")
             .context("nothing was changed")?;
         let mut undo = Undo { cluster, feeds, plan };
         drop((history, temporary));
         if !dry_run {
             undo.write_all().await.context("the undo has stopped; run it again")?;
         }
-        undo.report(dry_run);
-        Ok(())
+        undo.report(dry_run)
     })
 }
 
@@ -140,23 +141,23 @@ async fn read_history(
     };
     let (mut history, tail) = Coverage::read(&place.open()?).await?.read_covering(from, download).await?;
     let mut feeds = Feeds::after(&history, tail)?;
-    feeds.catch_up(cluster, |shard, run| history.add(vec![(shard, run)], None), |_, _| {}).await?;
+    feeds.catch_up(cluster, |shard, run| history.add(vec![(shard, run)], None), |_, _| Ok(())).await?;
     let window = Window::find(&history, from, to)?;
 
     // A purge that went on would delete links that the plan knows nothing of.
     let mut purges = HashSet::new();
-    let note = |purges: &mut HashSet<_>, shard, event: Event| match event.what {
-        What::Mark(Mark::PurgeBegun(version, _)) if window.contains(shard, &event) => {
-            _ = purges.insert((shard, version))
+    let note = |purges: &mut HashSet<_>, shard, event: Event| {
+        match event.what {
+            What::Mark(Mark::PurgeBegun(version, _)) if window.contains(shard, &event) => {
+                _ = purges.insert((shard, version))
+            }
+            What::Mark(Mark::PurgeEnded(version)) => _ = purges.remove(&(shard, version)),
+            _ => {}
         }
-        What::Mark(Mark::PurgeEnded(version)) => _ = purges.remove(&(shard, version)),
-        _ => {}
+        Ok(())
     };
     for shard in cluster.shards.clone() {
-        history.events(shard, |event| {
-            note(&mut purges, shard, event);
-            Ok(())
-        })?;
+        history.events(shard, |event| note(&mut purges, shard, event))?;
     }
     for attempt in 0.. {
         let keep = |shard, run| history.add(vec![(shard, run)], None);
@@ -173,8 +174,20 @@ async fn read_history(
 }
 
 impl Undo<'_> {
-    fn is_to_do(&self, item: Item) -> bool {
-        matches!(self.plan.verdict(item), Verdict::Undo | Verdict::EraseAgain)
+    /// Those of the items that need a write, and are wanted.
+    fn to_do(
+        &self,
+        items: impl Iterator<Item = Item>,
+        is_wanted: impl Fn(Item, &Planned) -> bool,
+    ) -> Result<Vec<Item>> {
+        let mut to_do = Vec::new();
+        for item in items {
+            let planned = self.plan.planned(item)?;
+            if is_wanted(item, &planned) && self.plan.verdict(item, &planned)?.needs_write() {
+                to_do.push(item);
+            }
+        }
+        Ok(to_do)
     }
 
     async fn catch_up(&mut self) -> Result<()> {
@@ -184,17 +197,13 @@ impl Undo<'_> {
     /// The objects come first, since a link's write would end its object's watch. Links are deleted before any is added, so that
     /// no list is longer in between than in the end.
     async fn write_all(&mut self) -> Result<()> {
-        let progress = Progress::new(self.to_do().count() as u64);
+        let progress = Progress::new(self.to_do(self.plan.items.keys(), |_, _| true)?.len() as u64);
         for stage in [Stage::Objects, Stage::Unlinks, Stage::Links] {
-            let waiting = self.to_do().filter(|&item| self.plan.stage(item) == stage).collect();
+            let waiting = self.to_do(self.plan.items.keys(), |item, planned| planned.stage(item) == stage)?;
             self.write_in_groups(waiting, &progress).await?;
         }
         ensure!(!self.plan.has_missed_expiry, "a TTL that was set in the window has run out meanwhile");
         Ok(())
-    }
-
-    fn to_do(&self) -> impl Iterator<Item = Item> {
-        self.plan.items.keys().copied().filter(|&item| self.is_to_do(item))
     }
 
     async fn write_in_groups(&mut self, mut waiting: Vec<Item>, progress: &Progress) -> Result<()> {
@@ -202,15 +211,17 @@ impl Undo<'_> {
         rand::seq::SliceRandom::shuffle(&mut waiting[..], &mut rand::rng());
         let mut size = GROUP;
         while !waiting.is_empty() {
-            let mut bytes = 0;
-            let mut fits = |&mut item: &mut Item| {
-                bytes += self.plan.bytes(item);
-                bytes <= GROUP_BYTES
-            };
-            let mut group = Vec::from_iter(std::iter::from_fn(|| waiting.pop_if(&mut fits)).take(size));
+            let (mut group, mut bytes) = (Vec::new(), 0);
+            while let Some(&item) = waiting.last().filter(|_| group.len() < size) {
+                bytes += self.plan.planned(item)?.bytes();
+                if bytes > GROUP_BYTES {
+                    break;
+                }
+                group.extend(waiting.pop());
+            }
             let (tried, refused) = (group.len(), self.write_group(&group).await?);
             self.catch_up().await?;
-            group.retain(|&item| self.is_to_do(item));
+            let group = self.to_do(group.into_iter(), |_, _| true)?;
             progress.bar.inc((tried - group.len()) as u64);
             progress.add_rows(tried - group.len());
             if 2 * refused.min(group.len()) > tried {
@@ -247,31 +258,36 @@ impl Undo<'_> {
 
         let room = Semaphore::new(BYTES_IN_FLIGHT);
         let write = async |(item, number)| {
-            let _room = room.acquire_many(self.plan.bytes(item) as u32).await?;
-            let mut command = write_of(item, &self.plan)?;
+            let planned = self.plan.planned(item)?;
+            let verdict = self.plan.verdict(item, &planned)?;
+            if !verdict.needs_write() {
+                return Ok(None);
+            }
+            let _room = room.acquire_many(planned.bytes() as u32).await?;
+            let mut command = write_of(item, &planned, verdict, &self.plan)?;
             match cluster.client.call::<Value>(command.arg("WATCHED").arg(number)).await {
-                Ok(_) => Ok((item, true)),
-                Err(Error::Conflict(_)) => Ok((item, false)),
+                Ok(_) => Ok(Some((item, true))),
+                Err(Error::Conflict(_)) => Ok(Some((item, false))),
                 Err(error) => bail!("{}: {error}", describe(item, &self.plan.catalog)),
             }
         };
-        let to_do = watched.into_iter().filter(|&(item, _)| self.is_to_do(item));
         let outcomes: Vec<_> =
-            stream::iter(to_do).map(&write).buffer_unordered(IN_FLIGHT).try_collect().await?;
+            stream::iter(watched).map(&write).buffer_unordered(IN_FLIGHT).try_collect().await?;
         let mut refused = 0;
-        for (item, is_written) in outcomes {
+        for (item, is_written) in outcomes.into_iter().flatten() {
             if is_written {
-                self.plan.note_written(item);
+                self.plan.note_written(item)?;
             }
             refused += usize::from(!is_written);
         }
         Ok(refused)
     }
 
-    fn report(&self, is_dry_run: bool) {
+    fn report(&self, is_dry_run: bool) -> Result<()> {
         let mut counts = BTreeMap::<_, u64>::new();
-        for (&item, planned) in &self.plan.items {
-            let verdict = match self.plan.verdict(item) {
+        for entry in self.plan.items.iter() {
+            let (item, planned) = entry?;
+            let verdict = match self.plan.verdict(item, &planned)? {
                 Verdict::Undo => Verdict::Undone,
                 Verdict::EraseAgain => Verdict::StaysErased,
                 verdict => verdict,
@@ -281,18 +297,19 @@ impl Undo<'_> {
                     println!("Written since, and left alone: {}", describe(item, &self.plan.catalog))
                 }
                 Verdict::StaysErased => println!("Stays erased: {}", describe(item, &self.plan.catalog)),
-                _ if self.plan.expires_with_later_link(item) => {
+                _ if self.plan.expires_with_later_link(item, &planned) => {
                     println!("Expires with a link written meanwhile: {}", describe(item, &self.plan.catalog))
                 }
                 _ => {}
             }
             *counts.entry((verdict, item.0.is_object())).or_default() += u64::from(planned.is_of_type);
         }
-        for list in self.plan.fuller_lists() {
+        let fuller_lists = self.plan.fuller_lists()?;
+        for list in &fuller_lists {
             let kind = self.plan.catalog.name(list.kind).unwrap_or_default();
             println!("May exceed its LIMIT, if it has one: list {} {kind}", list.id);
         }
-        let blocks = self.plan.partial_blocks();
+        let blocks = self.plan.partial_blocks()?;
         for (time, left) in &blocks {
             let left: Vec<_> =
                 left.iter().map(|&item| describe(item, &self.plan.catalog).to_string()).collect();
@@ -311,6 +328,13 @@ impl Undo<'_> {
             total(Verdict::StaysErased),
             HumanCount(blocks.len() as u64),
         );
+        if !fuller_lists.is_empty() {
+            println!(
+                "Check the {} lists above that may exceed a LIMIT. Delete links from each that has too many.",
+                HumanCount(fuller_lists.len() as u64)
+            );
+        }
+        Ok(())
     }
 }
 
@@ -319,8 +343,8 @@ fn name<'c>(command: &'c mut Cmd, (key, id2): Item, catalog: &Catalog) -> &'c mu
     command.arg(key.id).arg(catalog.name(key.kind).map(|kind| (kind, id2)))
 }
 
-fn write_of(item: Item, plan: &Plan) -> Result<Cmd> {
-    let wanted = plan.items[&item].earlier.as_ref().filter(|_| plan.verdict(item) == Verdict::Undo);
+fn write_of(item: Item, planned: &Planned, verdict: Verdict, plan: &Plan) -> Result<Cmd> {
+    let wanted = planned.earlier.as_ref().filter(|_| verdict == Verdict::Undo);
     let verb = match wanted {
         None if item.0.is_object() => "OBJ.DEL",
         None => "LINK.DEL",
@@ -331,7 +355,7 @@ fn write_of(item: Item, plan: &Plan) -> Result<Cmd> {
     let named = name(&mut command, item, &plan.catalog);
     match wanted {
         Some((Earlier::Object { kind }, data)) => {
-            named.arg(&**kind).arg(plan.stash.get(*data)?).arg(plan.ttl(item).map(|ttl| ("TTL", ttl)))
+            named.arg(&**kind).arg(plan.stash.get(*data)?).arg(plan.ttl(planned).map(|ttl| ("TTL", ttl)))
         }
         Some((Earlier::Link { time }, data)) => {
             named.arg("TIME").arg(time).arg("DATA").arg(plan.stash.get(*data)?)

@@ -1,16 +1,19 @@
 //! Decides what an undo does with each object and link that has changed in its window.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Mutex;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use liana_client::Id;
 use liana_model::catalog::Catalog;
 use liana_model::feed::FeedChange;
 use liana_model::feed_row::Mark;
 use liana_model::{Key, MAX_NUMBER, Millis, TypeId};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::expiring_links::ExpiringLinks;
+use super::items::Items;
 use super::stash::{Stash, Stashed};
 use super::window::Window;
 use crate::backup::ages::{Age, Ages};
@@ -32,7 +35,7 @@ type BlockId = (Shard, u64, u32);
 
 pub struct Plan {
     window: Window,
-    pub items: BTreeMap<Item, Planned>,
+    pub items: Items<Planned>,
     /// By shard, the ages at the window's start, and the latest that is known.
     ages: Vec<Ages>,
     present_ages: Vec<Age>,
@@ -58,7 +61,7 @@ pub struct Plan {
     pub stash: Stash,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Planned {
     shard: Shard,
     /// The item at the window's start.
@@ -94,16 +97,18 @@ pub struct Planned {
     outcome: Option<Verdict>,
     /// This run has given the object an earlier deadline.
     expires_sooner: bool,
-    blocks: Vec<(BlockId, Time)>,
+    /// The window's blocks that have written it, each with its time. They lie apart, since a busy item has many, and is often read.
+    blocks: Option<Stashed>,
 }
 
 /// What an item had besides its data.
+#[derive(Serialize, Deserialize)]
 pub enum Earlier {
     Object { kind: Box<str> },
     Link { time: Option<u64> },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Verdict {
     Undo,
     Undone,
@@ -116,6 +121,12 @@ pub enum Verdict {
     OtherType,
 }
 
+impl Verdict {
+    pub fn needs_write(self) -> bool {
+        matches!(self, Verdict::Undo | Verdict::EraseAgain)
+    }
+}
+
 /// When an item is written.
 #[derive(PartialEq)]
 pub enum Stage {
@@ -125,7 +136,7 @@ pub enum Stage {
 }
 
 /// Enough of an item's state to compare it.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Value {
     hash: Option<u128>,
     expires: Option<Age>,
@@ -166,37 +177,56 @@ impl Value {
     }
 }
 
+impl Planned {
+    /// The size of the item's earlier data.
+    pub fn bytes(&self) -> usize {
+        self.earlier.as_ref().map_or(0, |(_, data)| data.length)
+    }
+
+    pub fn stage(&self, (key, _): Item) -> Stage {
+        match self.earlier {
+            _ if key.is_object() => Stage::Objects,
+            None => Stage::Unlinks,
+            Some(_) => Stage::Links,
+        }
+    }
+}
+
 impl Plan {
     pub fn new(history: &History, window: Window, kind: Option<&str>, erased: HashSet<Id>) -> Result<Plan> {
         let mut moment = Moment::new(history, &window.from)?;
         moment.ages.iter_mut().for_each(Ages::count_later_pauses);
-        let stash = Stash::new()?;
-        let of_shard = |shard| {
-            let mut items = Vec::new();
+        let (stash, plans, places) = (Stash::new()?, Stash::new()?, Mutex::new(Vec::new()));
+        history.for_each_shard(|shard| {
             history.for_each_slice(shard, |slice| {
-                items.extend(changed_items(slice, &window, &moment, kind, &history.catalog, &stash)?);
+                let items = changed_items(slice, &window, &moment, kind, &history.catalog, &stash)?;
+                let saved = items.into_iter().map(|(item, planned)| Ok((item, plans.save(&planned)?)));
+                let saved = saved.collect::<Result<Vec<_>>>()?;
+                places.lock().expect("no thread panics with it").extend(saved);
                 Ok(())
-            })?;
-            Ok(items)
-        };
-        let mut items: BTreeMap<_, _> = history.for_each_shard(of_shard)?.into_iter().flatten().collect();
+            })
+        })?;
+        let mut items = Items::<Planned>::new(places.into_inner()?, plans);
         // An object that the window has made does not come back, so nor do the newer links that have expired with it.
-        let is_new = |&(&(key, _), planned): &(&Item, &Planned)| {
-            key.is_object() && planned.earlier.is_none() && window.has_expiry_of(key.id)
-        };
-        let new_objects: HashSet<_> = items.iter().filter(is_new).map(|((key, _), _)| key.id).collect();
-        items.retain(|&item, planned| {
-            planned.expired_in.is_none()
+        let mut new_objects = HashSet::new();
+        for item @ (key, _) in items.keys().filter(|(key, _)| key.is_object() && window.has_expiry_of(key.id))
+        {
+            new_objects.extend(items.get(item)?.filter(|it| it.earlier.is_none()).map(|_| key.id));
+        }
+        let (mut expiring, mut emptier_lists) = (Vec::new(), HashMap::new());
+        items.retain(|item @ (key, _), planned| {
+            let stays = planned.expired_in.is_none()
                 || planned.is_older_than_window
-                || !ids_of(item).any(|id| new_objects.contains(&id))
-        });
-        let expiring = items.iter().filter(|(_, planned)| planned.earlier_value.expires.is_some());
-        let expiring_links = ExpiringLinks::read(history, &moment, expiring.map(|((key, _), _)| key.id))?;
+                || !ids_of(item).any(|id| new_objects.contains(&id));
+            expiring.extend(planned.earlier_value.expires.filter(|_| stays).map(|_| key.id));
+            if stays && !key.is_object() && planned.earlier.is_some() {
+                emptier_lists.extend(sides_of(item, &history.catalog).map(|(list, _)| (list, false)));
+            }
+            stays
+        })?;
+        let expiring_links = ExpiringLinks::read(history, &moment, expiring.into_iter())?;
         let (ages, purged_since, used_since) = (moment.ages, HashMap::new(), HashSet::new());
         let present_ages = ages.iter().map(|ages| ages.moment).collect();
-        let earlier_links = items.iter().filter(|((key, _), it)| !key.is_object() && it.earlier.is_some());
-        let emptier_lists = earlier_links.flat_map(|(&item, _)| sides_of(item, &history.catalog));
-        let emptier_lists = emptier_lists.map(|(list, _)| (list, false)).collect();
         let mut plan = Plan {
             window,
             items,
@@ -214,17 +244,15 @@ impl Plan {
             catalog: history.catalog.clone(),
         };
         for shard in 0..history.manifest.shards {
-            history.events(shard, |event| {
-                plan.note(shard, &event);
-                Ok(())
-            })?;
+            history.events(shard, |event| plan.note(shard, &event))?;
         }
         Ok(plan)
     }
 
     /// Takes the next event of a data shard. A write from after the window can precede a block's part from within it.
-    pub fn note(&mut self, shard: Shard, event: &Event) {
-        let expired_in = item_named_by(event).and_then(|item| self.items.get(&item)?.expired_in);
+    pub fn note(&mut self, shard: Shard, event: &Event) -> Result<()> {
+        let named = item_named_by(event).map(|item| self.items.get(item)).transpose()?.flatten();
+        let expired_in = named.as_ref().and_then(|planned| planned.expired_in);
         let is_later =
             self.window.precedes(shard, event) && expired_in.is_none_or(|index| index <= event.index);
         let is_in_window = self.window.contains(shard, event);
@@ -234,7 +262,7 @@ impl Plan {
         match event.what {
             What::Change { ref change, ttl, version, .. } => {
                 let is_undo = self.watched_links.remove(&item_of(change));
-                if let Some(planned) = self.items.get_mut(&item_of(change)) {
+                self.items.modify(item_of(change), |planned| {
                     let expires = ttl.map(|ttl| self.ages[shard].deadline_after(event, ttl).age);
                     planned.present_value = Value::of(change, expires);
                     planned.changes_since += u64::from(is_later);
@@ -245,13 +273,13 @@ impl Plan {
                     if !planned.is_deleted {
                         planned.is_put_in_window = is_in_window;
                     }
-                }
+                })?;
                 if is_later && matches!(change, FeedChange::Put { .. } | FeedChange::Link { .. }) {
-                    self.note_use(item_of(change), is_undo);
+                    self.note_use(item_of(change), is_undo)?;
                 }
                 if is_later
                     && let FeedChange::Link { list, id2, .. } = *change
-                    && self.items.get(&(list, id2)).is_none_or(|it| it.earlier.is_none())
+                    && named.is_none_or(|it| it.earlier.is_none())
                 {
                     for (list, _) in sides_of((list, id2), &self.catalog) {
                         self.emptier_lists.entry(list).and_modify(|has_got_one| *has_got_one = true);
@@ -268,59 +296,69 @@ impl Plan {
             }
             What::Mark(Mark::Unchanged(key, id2)) if is_later => {
                 let is_undo = self.watched_links.remove(&(key, id2));
-                self.items.entry((key, id2)).and_modify(|planned| planned.is_named_since = true);
-                self.note_use((key, id2), is_undo);
+                self.items.modify((key, id2), |planned| planned.is_named_since = true)?;
+                self.note_use((key, id2), is_undo)?;
             }
-            What::Mark(Mark::Undoing(list, id2)) if is_later => {
-                // Both sides of a link from an id to itself are saved.
-                for side in sides_of((list, id2), &self.catalog).filter(|side| side.0.id == list.id) {
-                    self.watched_links.insert(side);
-                    if let Some(planned) = self.items.get_mut(&side).filter(|it| it.changes_since == 0) {
-                        planned.watched_at = Some(event.made);
-                        planned.is_brought_back = planned.present_value.hash.is_none();
-                    }
-                }
-            }
+            What::Mark(Mark::Undoing(list, id2)) if is_later => self.note_watch((list, id2), event.made)?,
             What::Mark(Mark::Expired(id)) if is_later => {
-                let is_missed = |it: &Planned| {
+                let is_missed = |it: Planned| {
                     it.is_put_in_window
                         && it.is_of_type
                         && it.earlier.is_some()
                         && !it.earlier_value.has_expired_at(self.present_ages[shard])
                 };
-                self.has_missed_expiry |= self.items.get(&(Key::object(id), 0)).is_some_and(is_missed);
+                self.has_missed_expiry |= self.items.get((Key::object(id), 0))?.is_some_and(is_missed);
             }
             What::Mark(Mark::PurgeBegun(_, target) | Mark::Emptied(target)) if is_later => {
                 self.purged_since.insert((target.id, target.kind), event.made);
             }
             _ => {}
         }
+        Ok(())
+    }
+
+    /// Some run of an undo is about to write the link.
+    fn note_watch(&mut self, (list, id2): Item, at: Time) -> Result<()> {
+        // Both sides of a link from an id to itself are saved.
+        for side in sides_of((list, id2), &self.catalog).filter(|side| side.0.id == list.id) {
+            self.watched_links.insert(side);
+            self.items.modify(side, |planned| {
+                if planned.changes_since == 0 {
+                    planned.watched_at = Some(at);
+                    planned.is_brought_back = planned.present_value.hash.is_none();
+                }
+            })?;
+        }
+        Ok(())
     }
 
     /// The guesses on which the undo would act.
-    pub fn guesses(&self) -> Guesses {
+    pub fn guesses(&self) -> Result<Guesses> {
         let mut guesses = Guesses::default();
-        let concerned =
-            self.items.values().filter(|planned| planned.is_of_type && planned.changes_since == 0);
-        concerned
-            .filter_map(|planned| planned.guess.as_deref())
-            .for_each(|&guess| guesses.add(guess, &self.catalog));
-        guesses
+        for entry in self.items.iter() {
+            if let (_, Planned { guess: Some(guess), is_of_type: true, changes_since: 0, .. }) = entry? {
+                guesses.add(*guess, &self.catalog);
+            }
+        }
+        Ok(guesses)
+    }
+
+    pub fn planned(&self, item: Item) -> Result<Planned> {
+        self.items.get(item)?.context("an item is missing from the plan")
     }
 
     /// Must follow the write that the item's verdict has asked for, before any further event.
-    pub fn note_written(&mut self, item: Item) {
-        let outcome =
-            if self.verdict(item) == Verdict::Undo { Verdict::Undone } else { Verdict::StaysErased };
-        self.items.entry(item).and_modify(|planned| {
-            planned.outcome = Some(outcome);
+    pub fn note_written(&mut self, item: Item) -> Result<()> {
+        let is_undone = self.verdict(item, &self.planned(item)?)? == Verdict::Undo;
+        self.items.modify(item, |planned| {
+            planned.outcome = Some(if is_undone { Verdict::Undone } else { Verdict::StaysErased });
             planned.expires_sooner = planned.earlier_value.expires_before(planned.present_value);
-        });
+        })
     }
 
     /// Whether this run has put back a TTL whose purge will delete a link that it learnt of only afterwards.
-    pub fn expires_with_later_link(&self, item: Item) -> bool {
-        self.items[&item].expires_sooner && self.has_later_link(item.0.id)
+    pub fn expires_with_later_link(&self, item: Item, planned: &Planned) -> bool {
+        planned.expires_sooner && self.has_later_link(item.0.id)
     }
 
     fn has_later_link(&self, id: Id) -> bool {
@@ -328,20 +366,20 @@ impl Plan {
     }
 
     /// A link that an undo has brought back needs its keys' records like any other, but would have expired with its object.
-    fn note_use(&mut self, item: Item, is_undo: bool) {
+    fn note_use(&mut self, item: Item, is_undo: bool) -> Result<()> {
         for id in ids_of(item) {
-            if id >= FIRST_HASHED_ID || (!is_undo && self.had_deadline(id)) {
+            if id >= FIRST_HASHED_ID || (!is_undo && self.had_deadline(id)?) {
                 self.used_since.insert(id);
             }
         }
+        Ok(())
     }
 
-    fn had_deadline(&self, id: Id) -> bool {
-        self.items.get(&(Key::object(id), 0)).is_some_and(|it| it.earlier_value.expires.is_some())
+    fn had_deadline(&self, id: Id) -> Result<bool> {
+        Ok(self.items.get((Key::object(id), 0))?.is_some_and(|it| it.earlier_value.expires.is_some()))
     }
 
-    pub fn verdict(&self, item @ (key, _): Item) -> Verdict {
-        let planned = &self.items[&item];
+    pub fn verdict(&self, item @ (key, _): Item, planned: &Planned) -> Result<Verdict> {
         let purged_at =
             self.purged_at(item).filter(|&at| planned.earlier.is_some() && Some(at) > planned.set_at);
         // Another run has seen a purge from before its watch, so that purge was in its own window. One from after its
@@ -351,13 +389,12 @@ impl Plan {
                 || (watched <= purged.plus_millis(USUAL_SKEW)
                     && purged <= planned.changed_at.plus_millis(USUAL_SKEW))
         });
-        let is_erased = |id| self.erased.contains(&id) || self.has_expired(id, item);
         let would_go = match planned.earlier {
             None => self.catalog.name(key.kind) == Some(KeyRegistry::LINK_TYPE),
             Some(_) => planned.earlier_value.has_expired_at(self.present_age(planned)),
         };
         let is_as_before = planned.present_value.is_like(planned.earlier_value);
-        match planned {
+        Ok(match planned {
             Planned { changes_since: 1, is_of_type: true, .. } if has_raced && is_as_before => {
                 Verdict::EraseAgain
             }
@@ -365,7 +402,7 @@ impl Plan {
             _ if is_as_before => Verdict::AsBefore,
             Planned { is_of_type: false, .. } => Verdict::OtherType,
             Planned { changes_since: 1.., .. } => Verdict::WrittenSince,
-            Planned { earlier: Some(_), .. } if purged_at.is_some() || ids_of(item).any(is_erased) => {
+            Planned { earlier: Some(_), .. } if purged_at.is_some() || self.has_erased_id(item)? => {
                 Verdict::StaysErased
             }
             Planned { is_named_since: true, .. } => Verdict::WrittenSince,
@@ -376,20 +413,16 @@ impl Plan {
                 Verdict::WrittenSince
             }
             _ => Verdict::Undo,
-        }
+        })
     }
 
-    /// The size of the item's earlier data.
-    pub fn bytes(&self, item: Item) -> usize {
-        self.items[&item].earlier.as_ref().map_or(0, |(_, data)| data.length)
-    }
-
-    pub fn stage(&self, item: Item) -> Stage {
-        match self.items[&item].earlier {
-            _ if item.0.is_object() => Stage::Objects,
-            None => Stage::Unlinks,
-            Some(_) => Stage::Links,
+    fn has_erased_id(&self, item: Item) -> Result<bool> {
+        for id in ids_of(item) {
+            if self.erased.contains(&id) || self.has_expired(id, item)? {
+                return Ok(true);
+            }
         }
+        Ok(false)
     }
 
     /// When an id of the item, or a list that has it, was last purged after the window.
@@ -403,15 +436,15 @@ impl Plan {
     }
 
     /// Whether this id of the item would have expired by now, and is gone. For a link, it is also gone if this undo ends its life.
-    fn has_expired(&self, id: Id, item: Item) -> bool {
+    fn has_expired(&self, id: Id, item: Item) -> Result<bool> {
         let object = (Key::object(id), 0);
-        self.items.get(&object).is_some_and(|planned| {
-            let (age, present) = (self.present_age(planned), planned.present_value);
-            planned.earlier_value.has_expired_at(age)
-                && (present.hash.is_none()
-                    || present.has_expired_at(age)
-                    || (item != object && (planned.has_successor || self.verdict(object) <= Verdict::Undone)))
-        })
+        let Some(planned) = self.items.get(object)? else { return Ok(false) };
+        let (age, present) = (self.present_age(&planned), planned.present_value);
+        Ok(planned.earlier_value.has_expired_at(age)
+            && (present.hash.is_none()
+                || present.has_expired_at(age)
+                || (item != object
+                    && (planned.has_successor || self.verdict(object, &planned)? <= Verdict::Undone))))
     }
 
     fn present_age(&self, planned: &Planned) -> Age {
@@ -419,19 +452,19 @@ impl Plan {
     }
 
     /// The milliseconds that the earlier object has left to live, if it expires.
-    pub fn ttl(&self, item: Item) -> Option<Millis> {
-        let planned = &self.items[&item];
+    pub fn ttl(&self, planned: &Planned) -> Option<Millis> {
         let left = planned.earlier_value.expires? - self.present_age(planned);
         Some(left.clamp(1, MAX_NUMBER.into()) as Millis)
     }
 
     /// The lists that get a link back, and also have one that they lacked at the window's start. Any other list ends with no more
     /// links than it once had, and so within whatever `LIMIT` its adds have.
-    pub fn fuller_lists(&self) -> BTreeSet<Key> {
+    pub fn fuller_lists(&self) -> Result<BTreeSet<Key>> {
         let (mut refilled, mut with_new_link) = (BTreeSet::new(), HashSet::new());
-        for (&item, planned) in self.items.iter().filter(|((key, _), _)| !key.is_object()) {
+        for item in self.items.keys().filter(|(key, _)| !key.is_object()) {
+            let planned = self.planned(item)?;
             let (is_undone, is_present) =
-                (self.verdict(item) == Verdict::Undo, planned.present_value.hash.is_some());
+                (self.verdict(item, &planned)? == Verdict::Undo, planned.present_value.hash.is_some());
             let lists = sides_of(item, &self.catalog).map(|(list, _)| list);
             match planned.earlier {
                 Some(_) if planned.expired_in.is_some() => with_new_link.extend(lists),
@@ -441,15 +474,17 @@ impl Plan {
             }
         }
         refilled.retain(|list| self.emptier_lists[list] || with_new_link.contains(list));
-        refilled
+        Ok(refilled)
     }
 
     /// The blocks of which some items have their earlier state, or are to get it, and others do not. Each has those others.
-    pub fn partial_blocks(&self) -> Vec<(Time, Vec<Item>)> {
+    pub fn partial_blocks(&self) -> Result<Vec<(Time, Vec<Item>)>> {
         let mut blocks = HashMap::<_, (bool, Vec<Item>)>::new();
-        for (&item, planned) in &self.items {
-            let verdict = self.verdict(item);
-            for &block in &planned.blocks {
+        for entry in self.items.iter() {
+            let (item, planned) = entry?;
+            let Some(of_item) = planned.blocks else { continue };
+            let verdict = self.verdict(item, &planned)?;
+            for block in self.stash.load::<Vec<(BlockId, Time)>>(of_item)? {
                 let (has_undone, left) = blocks.entry(block).or_default();
                 *has_undone |= verdict <= Verdict::AsBefore && planned.is_of_type;
                 left.extend((verdict > Verdict::AsBefore && left.last() != Some(&item)).then_some(item));
@@ -458,7 +493,7 @@ impl Plan {
         let partial = blocks.into_iter().filter(|(_, (has_undone, left))| *has_undone && !left.is_empty());
         let mut partial: Vec<_> = partial.map(|((_, time), (_, left))| (time, left)).collect();
         partial.sort_unstable();
-        partial
+        Ok(partial)
     }
 }
 
@@ -473,6 +508,7 @@ fn changed_items(
 ) -> Result<BTreeMap<Item, Planned>> {
     let is_wanted = |name: &[u8]| kind.is_none_or(|kind| kind.as_bytes() == name);
     let mut items = BTreeMap::<Item, Planned>::new();
+    let mut blocks = HashMap::<Item, Vec<(BlockId, Time)>>::new();
     // The items with a change that is to stay, and whether the last late write has removed a link that has only the window's.
     let (mut kept, mut moves_mistake) = (HashSet::new(), false);
     let mut before_expiry = BeforeExpiry { shard: slice.shard, window, stash, links: HashMap::new() };
@@ -504,10 +540,10 @@ fn changed_items(
                 }
             };
             let origin = event.origin;
-            planned.blocks.extend(
-                (origin.block > 0 && window.contains(slice.shard, &event))
-                    .then(|| ((origin.shard, origin.index, origin.block), event.decided())),
-            );
+            if origin.block > 0 && window.contains(slice.shard, &event) {
+                let block = (origin.shard, origin.index, origin.block);
+                blocks.entry(item).or_default().push((block, event.decided()));
+            }
         } else if !window.from.has_made(slice.shard, &event) {
             kept.insert(item);
         }
@@ -532,18 +568,24 @@ fn changed_items(
         }
         Ok(())
     })?;
+    for (item, blocks) in blocks {
+        items.entry(item).or_default().blocks = Some(stash.save(&blocks)?);
+    }
     for guess in guesses {
         items.entry(guess.item).and_modify(|planned| planned.guess = Some(guess.into()));
     }
-    items.retain(|(key, _), planned| {
-        // A key's guard is never deleted, because a tool that has seen it may write to the id at any later time.
-        let is_guard = key.id < FIRST_HASHED_ID && catalog.name(key.kind) == Some(KeyRegistry::LINK_TYPE);
-        let concerns_others = !planned.blocks.is_empty()
-            || planned.earlier_value.expires.is_some()
-            || (key.is_object() && window.has_expiry_of(key.id));
-        (!is_guard || planned.earlier.is_some()) && (planned.is_of_type || concerns_others)
-    });
+    items.retain(|&(key, _), planned| is_needed(key, planned, window, catalog));
     Ok(items)
+}
+
+/// Whether an item that has changed may be written, or bears on the verdict or the report of another.
+fn is_needed(key: Key, planned: &Planned, window: &Window, catalog: &Catalog) -> bool {
+    // A key's guard is never deleted, because a tool that has seen it may write to the id at any later time.
+    let is_guard = key.id < FIRST_HASHED_ID && catalog.name(key.kind) == Some(KeyRegistry::LINK_TYPE);
+    let concerns_others = planned.blocks.is_some()
+        || planned.earlier_value.expires.is_some()
+        || (key.is_object() && window.has_expiry_of(key.id));
+    (!is_guard || planned.earlier.is_some()) && (planned.is_of_type || concerns_others)
 }
 
 /// Follows the links that one of the window's expiries may delete, to find those that a later write has named.

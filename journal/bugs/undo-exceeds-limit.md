@@ -1,6 +1,6 @@
 # An undo takes a list beyond its `LIMIT`, and does not say so
 
-**The list is now named.** It can still exceed its limit.
+**The list is now named.** It can still exceed its limit, which [no undo can prevent](#why-no-undo-can-keep-the-limit).
 
 **Found by** a reading of the manual, and shown on real processes by an independent test.
 
@@ -16,3 +16,12 @@ Links are now deleted before any is added, so a list that is not named is within
 **Tests.** `each_list_that_may_end_longer_than_it_ever_was_is_named`, which fails with the old program, and `undo_exceeds_limit.py`. `undo_takes_list_beyond_its_limit.py` is an expected failure for what is left.
 
 **Cost.** The plan holds one entry for each list of a link that it may bring back.
+
+## Why no undo can keep the limit
+
+Take a list of `LIMIT 1`. Its link A is deleted in the window, and B is added after it. The contract says that an undo gives A its earlier state, since A has not been written since, and that it leaves B alone. So the list ends with two links under any undo that keeps the contract, even one that knows the limit.
+The promise of `LIMIT` covers a list all of whose links are added with it, and the undo's add has none.
+
+Nor does the undo know the limit. The same writes without `LIMIT` leave the same changes in the feed and the backup, and there the undo must bring A back and succeed. A new mark in the feed could tell the two apart, but would only let the undo break the other promise.
+
+So the exit code stays 0: an error means that the undo is unfinished and must be run again, and a second run names the same lists. The report no longer ends with its counts alone, but with how many lists are to be checked. `each_list_that_may_end_longer_than_it_ever_was_is_named` demands that line.

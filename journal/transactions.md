@@ -38,11 +38,11 @@ Each was a mistake in our first version of the protocol.
 3. A block of one pair needed only the other shard's version. Two lists of its own shard, read at different watermarks, then tore it.
 4. A retry queued behind a late piece of its own aborted attempt, which was waiting for the retry's lock. One random race in about 3,000 had it.
 
-Each of the 23 rules has a race in which an invariant fails without it, and `cargo test` runs those. `liana-model-check transactions` draws further races at random, of three blocks, or two with faults.
+Each of the 24 rules has a race in which an invariant fails without it, and `cargo test` runs those. `liana-model-check transactions` draws further races at random, of three blocks, or two with faults.
 With `--steps 100000`, 6,497 of them had no violation in 54 million states, and 5,101 were explored to their end.
 
-Format 14 added four of those rules, and these behaviours: a waiting piece gives up at any moment, an entry serves only one waiter, plain writes wait on disk where no wound passes them, and a recovered shard is sent its `Prepare` again.
-Each random race now runs a second time under one of the two strains.
+Format 14 added five of those rules, and these behaviours: a waiting piece gives up at any moment, an entry serves only one waiter, plain writes wait on disk where no wound passes them, and a recovered shard is sent its `Prepare` again.
+Each random race now runs a second time under one of the two strains. The repeated `Prepare` showed [a bug of the server](bugs/inverse-piece-votes-twice.md).
 
 ## What it leaves out
 

@@ -138,7 +138,10 @@ impl Command {
     #[inline]
     pub fn format(&self) -> Format {
         let of_row = |row: &OutboxWrite| match (row.step(), row.inverse_of()) {
-            (_, Some(_)) | (Some(Step::HurriedPrepare { .. } | Step::StopWaiting(_)), _) => Format::BOUNDED,
+            (_, Some(_))
+            | (Some(Step::HurriedPrepare { .. } | Step::StopWaiting(_) | Step::InverseVote { .. }), _) => {
+                Format::BOUNDED
+            }
             (Some(_), None) => Format::EXACT,
             (None, None) => Format::FIRST,
         };

@@ -146,6 +146,9 @@ pub enum Step {
     HurriedPrepare { attempt: Attempt, roles: Roles, share: Share, waited: Millis },
     /// The attempt keeps an object from expiring, so any of its pieces that waits for a lock must give up. It is new in format 14.
     StopWaiting(Attempt),
+    /// `Vote`, for the inverses of the writes that another shard orders. If that is recovered, it may ask for them again, and the piece
+    /// must not count twice. It is new in format 14.
+    InverseVote { attempt: Attempt, roles: Roles, verdict: Verdict, locked_at: Version, ordered_by: ShardId },
 }
 
 impl Attempt {
@@ -250,6 +253,7 @@ impl Step {
             Step::Prepare { .. }
             | Step::HurriedPrepare { .. }
             | Step::Vote { .. }
+            | Step::InverseVote { .. }
             | Step::Judge(_)
             | Step::Judgment(..) => true,
             Step::Cancel { .. }
@@ -270,7 +274,9 @@ impl Step {
             Step::Prepare { roles, share, .. } | Step::HurriedPrepare { roles, share, .. } => {
                 [of_roles(roles), share.cost()].into_iter().sum()
             }
-            Step::Vote { roles, .. } | Step::Cancel { roles, .. } => of_roles(roles),
+            Step::Vote { roles, .. } | Step::InverseVote { roles, .. } | Step::Cancel { roles, .. } => {
+                of_roles(roles)
+            }
             Step::Applied(_, receipt) => {
                 Cost::of_write(receipt.replies.len() * size_of::<(WriteIndex, u64, Version)>())
             }

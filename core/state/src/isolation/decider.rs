@@ -2,6 +2,8 @@
 //!
 //! Whichever vote arrives first makes the record. Each piece votes once, so an attempt whose record has been dropped can never again
 //! have all of its votes. The decider therefore remembers no commit, and may forget an abort at any time.
+//!
+//! Only a recovery makes a piece vote twice. The decider then aborts the attempt, rather than count it in the place of another.
 
 use liana_engine::Result;
 use liana_model::feed_row::Mark;
@@ -34,6 +36,17 @@ impl Applier<'_> {
             self.send_step(judge, Step::Judge(attempt));
         }
         Ok(())
+    }
+
+    /// Notes the vote of a piece of inverses, which is named by its own shard and the one that orders its writes.
+    pub(super) fn is_first_vote(&mut self, attempt: Attempt, piece: (ShardId, ShardId)) -> bool {
+        if self.isolation.decisions.get(&attempt).is_some_and(|decision| decision.is_aborted) {
+            return true;
+        }
+        let mut voters = self.isolation.inverse_voters.remove(attempt).unwrap_or_default();
+        let is_first = voters.insert(piece);
+        self.isolation.inverse_voters.insert(attempt, voters);
+        is_first
     }
 
     pub(super) fn count_judgment(&mut self, attempt: Attempt, verdict: Verdict) -> Result<()> {
@@ -69,6 +82,7 @@ impl Applier<'_> {
     /// Aborts an attempt that has an open record. A refusal that lacks some votes does not count.
     pub(super) fn abort(&mut self, attempt: Attempt, verdict: Verdict) {
         let now = self.lock_clock();
+        self.isolation.inverse_voters.remove(attempt);
         let decision = self.isolation.decisions.edit(attempt).expect("the attempt is open");
         let verdict = if decision.verdict == Verdict::Lost { Verdict::Lost } else { verdict };
         (decision.is_aborted, decision.verdict, decision.since) = (true, verdict.clone(), now);
@@ -105,6 +119,7 @@ impl Applier<'_> {
     fn decide_attempt(&mut self, attempt: Attempt) -> Result<()> {
         let Decision { roles, verdict, needs, .. } =
             self.isolation.decisions.remove(attempt).expect("the attempt is open");
+        self.isolation.inverse_voters.remove(attempt);
         if verdict != Verdict::Accept {
             roles
                 .shards

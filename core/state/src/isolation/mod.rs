@@ -61,6 +61,13 @@ impl Applier<'_> {
             Step::Vote { attempt, roles, verdict, locked_at } => {
                 self.count_vote((from, locked_at), attempt, roles, verdict)?
             }
+            Step::InverseVote { attempt, roles, verdict, locked_at, ordered_by } => {
+                if self.is_first_vote(attempt, (from, ordered_by)) {
+                    self.count_vote((from, locked_at), attempt, roles, verdict)?
+                } else {
+                    self.cancel(from, attempt, roles, false)
+                }
+            }
             Step::Judge(attempt) => {
                 let verdict = self.judge_limits(attempt)?;
                 self.send_step(from, Step::Judgment(attempt, verdict));

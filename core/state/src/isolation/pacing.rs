@@ -30,7 +30,10 @@ impl Applier<'_> {
     /// Whether a delivery must stop before this step, which may commit a block.
     pub fn must_put_off(&self, step: &Step) -> bool {
         self.has_worked_enough()
-            && matches!(step, Step::Vote { .. } | Step::Judgment(..) | Step::Commit { .. })
+            && matches!(
+                step,
+                Step::Vote { .. } | Step::InverseVote { .. } | Step::Judgment(..) | Step::Commit { .. }
+            )
     }
 
     /// Leaves the rest of the queue to the next entry, which looks at every waiter. So a restart in between changes nothing.

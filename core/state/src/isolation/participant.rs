@@ -203,15 +203,14 @@ impl Applier<'_> {
         else {
             return Ok(());
         };
-        let sequence = self.send_step(
-            roles.decider,
-            Step::Vote {
-                attempt: id.attempt,
-                roles: roles.clone(),
-                verdict: verdict.clone(),
-                locked_at: *granted_at,
-            },
-        );
+        let (PieceId { attempt, ordered_by }, decider) = (id, roles.decider);
+        let (roles, verdict, locked_at) = (roles.clone(), verdict.clone(), *granted_at);
+        let vote = if ordered_by != self.prefix.shard && self.applied.format >= Format::BOUNDED {
+            Step::InverseVote { attempt, roles, verdict, locked_at, ordered_by }
+        } else {
+            Step::Vote { attempt, roles, verdict, locked_at }
+        };
+        let sequence = self.send_step(decider, vote);
         self.isolation.hold_of(id).vote = Vote::Sent(sequence.unwrap_or(0));
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! What a shard stores of isolated blocks. The records are rows, so they outlive a failover, and travel in a snapshot.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use liana_engine::{CopyPrefix, RawKey, Read, Result, Space, WriteBatch};
@@ -33,6 +33,8 @@ pub struct Isolation {
     pub(super) pieces: Table<b'p', PieceId, Piece>,
     pub(super) parked: Table<b'w', Ticket, Parked>,
     pub(super) decisions: Table<b'd', Attempt, Decision>,
+    /// For an open decision, the pieces of inverses that have voted: their shards, and those that order their writes.
+    pub(super) inverse_voters: Table<b'r', Attempt, BTreeSet<(ShardId, ShardId)>>,
     pub(super) opened: Table<b'o', Ticket, Opened>,
     /// Unlike the other records, these stay.
     pub(super) peers: Table<b'n', ShardId, Peer>,
@@ -212,6 +214,7 @@ impl Isolation {
             pieces: Table::read(engine, prefix)?,
             parked: Table::read(engine, prefix)?,
             decisions: Table::read(engine, prefix)?,
+            inverse_voters: Table::read(engine, prefix)?,
             opened: Table::read(engine, prefix)?,
             peers: Table::read(engine, prefix)?,
             put_off: Table::read(engine, prefix)?,
@@ -244,6 +247,7 @@ impl Isolation {
         self.pieces.is_untouched()
             && self.parked.is_untouched()
             && self.decisions.is_untouched()
+            && self.inverse_voters.is_untouched()
             && self.opened.is_untouched()
             && self.put_off.is_untouched()
             && self.overflow.is_untouched()
@@ -349,6 +353,7 @@ impl Isolation {
         self.pieces.save(prefix, write);
         self.parked.save(prefix, write);
         self.decisions.save(prefix, write);
+        self.inverse_voters.save(prefix, write);
         self.opened.save(prefix, write);
         self.peers.save(prefix, write);
         self.put_off.save(prefix, write);

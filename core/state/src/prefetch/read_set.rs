@@ -178,6 +178,7 @@ impl ReadSet<'_> {
         match step {
             Step::Prepare { share, .. } | Step::HurriedPrepare { share, .. } => self.add_share(share),
             Step::Vote { attempt, .. }
+            | Step::InverseVote { attempt, .. }
             | Step::Judge(attempt)
             | Step::Judgment(attempt, _)
             | Step::Commit { attempt, .. } => {

@@ -94,6 +94,8 @@ pub enum Rule {
     WaitersGiveUp,
     /// A decider aborts the attempts for which a shard has voted before its recovery.
     RecoveredVotersAreDistrusted,
+    /// It also aborts one for which a piece of inverses votes again, because a recovered shard has asked for it again.
+    InversesVoteOnce,
     /// A shard that has lost the writes that it orders makes none of the block's inverses either.
     InversesNeedOwnWrites,
 }

@@ -69,6 +69,10 @@ fn isolated(writes: &[Write]) -> Block {
     Block { is_isolated: true, is_eager: false, writes: writes.to_vec() }
 }
 
+fn eager(writes: &[Write]) -> Block {
+    Block { is_eager: true, ..isolated(writes) }
+}
+
 fn plain(writes: &[Write]) -> Block {
     Block { is_isolated: false, is_eager: false, writes: writes.to_vec() }
 }
@@ -159,6 +163,7 @@ impl Scenario {
             Rule::RecoveredVotersAreDistrusted => {
                 (with_loss(isolated(&[Put(0), Put(1), Put(2)])), EVERY_PIECE_VOTES)
             }
+            Rule::InversesVoteOnce => (with_loss(eager(&[exists(0), Add(of_2_at_1)])), EVERY_PIECE_VOTES),
             Rule::InversesNeedOwnWrites => (with_loss(isolated(&[Put(2), Add(of_2_at_1)])), OWN_WRITES_SHOW),
         }
     }

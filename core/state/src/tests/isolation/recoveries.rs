@@ -28,6 +28,23 @@ fn a_shard_that_votes_again_after_its_recovery_does_not_outvote_a_refusal() {
     assert_eq!(net.outcome(&block), Outcome::CheckFailed(1));
 }
 
+/// The first vote of the inverse's shard comes after the decider has forgotten its abort.
+#[test]
+fn a_piece_that_a_recovered_shard_asks_for_again_does_not_complete_a_refused_block() {
+    let mut net = Network::in_newest_format();
+    let [a, b, _] = net.ids();
+    let c = net.partners(b, 2, 1).next().unwrap();
+    let block = net.send_in_line(0, isolated([put(a, "a"), follow(b, c)]));
+    assert!(net.deliver(0, 1) && net.deliver(1, 2));
+    net.recover_from(1, Network::in_newest_format());
+    (0..2).for_each(|_| net.pass(0, PATIENCE));
+    assert_eq!((net.outcome(&block), net.shards[0].state.held_blocks()), (LOCKED, 0));
+    assert!(net.deliver(2, 0) && net.deliver(0, 2));
+    assert!(net.deliver_some(0, 1, 1) && net.deliver(1, 2) && net.deliver(2, 0) && net.deliver(1, 0));
+    net.assert_nothing_is_held();
+    assert_eq!((net.data(a), net.links(b, FOLLOWS.id), net.links(c, FOLLOWED_BY)), (None, vec![], vec![]));
+}
+
 #[test]
 fn a_recovered_shard_that_has_lost_its_writes_of_a_block_makes_none_of_its_share() {
     for has_kept_both in [false, true] {

@@ -82,6 +82,7 @@ fn of_row(row: OutboxWrite) -> Vec<Value> {
             Step::Prepare { share: Share::Inverses(_), .. }
             | Step::HurriedPrepare { share: Share::Inverses(_), .. }
             | Step::Vote { .. }
+            | Step::InverseVote { .. }
             | Step::Judge(_)
             | Step::Judgment(..)
             | Step::Cancel { .. }

@@ -25,8 +25,8 @@ pub enum Verdict {
 pub struct Decision {
     /// The row is kept only so that a late vote is released before a timeout.
     pub is_aborted: bool,
-    /// How many each shard has sent. The server knows only their sum, and who has sent any.
-    votes: [u8; SHARDS],
+    /// By the shard of the piece, and then by the one that orders its writes.
+    votes: [[u8; SHARDS]; SHARDS],
     judgments: usize,
     verdict: Verdict,
     needs: u8,
@@ -34,16 +34,26 @@ pub struct Decision {
 
 impl Entry<'_> {
     /// Even a refusal waits for every vote, and so for the inverses of the writes that it has seen.
-    pub(super) fn count_vote(&mut self, from: ShardId, attempt: Attempt, verdict: Verdict, version: u8) {
+    pub(super) fn count_vote(
+        &mut self,
+        (ordered_by, from): (ShardId, ShardId),
+        attempt: Attempt,
+        verdict: Verdict,
+        version: u8,
+    ) {
         let block = &self.scenario.blocks[attempt.block];
+        let is_checked = ordered_by != from && self.scenario.has(Rule::InversesVoteOnce);
         let row = self.shard().decisions.entry(attempt).or_default();
         if row.is_aborted {
             return self.send(from, Command::Abort(attempt));
         }
-        row.votes[from] += 1;
+        if is_checked && row.votes[from][ordered_by] > 0 {
+            return self.cancel(from, attempt);
+        }
+        row.votes[from][ordered_by] += 1;
         *row = Decision { verdict: row.verdict.max(verdict), needs: row.needs.max(version), ..*row };
         let row = *row;
-        if usize::from(row.votes.iter().sum::<u8>()) < block.pieces().len() {
+        if usize::from(row.votes.iter().flatten().sum::<u8>()) < block.pieces().len() {
             return;
         }
         let limiting = block.limiting_shards();
@@ -76,8 +86,8 @@ impl Entry<'_> {
             record.is_refused[attempt.block] |= row.verdict == Verdict::Refuse;
             return block.shards().into_iter().for_each(|shard| self.send(shard, Command::Abort(attempt)));
         }
-        let pieces_on = |shard| block.pieces().into_iter().filter(|piece| piece.1 == shard).count();
-        record.lacks_vote |= (0..SHARDS).any(|shard| usize::from(row.votes[shard]) < pieces_on(shard));
+        record.lacks_vote |=
+            block.pieces().into_iter().any(|(ordered_by, shard)| row.votes[shard][ordered_by] == 0);
         record.commits[attempt.block] += 1;
         record.steps_left[attempt.block] = block.pieces().len() as u8;
         self.commit_here(self.here, attempt, row.needs, 0);
@@ -89,7 +99,7 @@ impl Entry<'_> {
 
     /// The shard may have lost the locks for which it has voted, and would vote again if it were sent its `Prepare` again.
     pub(super) fn distrust_votes_of(&mut self, recovered: ShardId) {
-        let rows = self.shard().decisions.iter().filter(|(_, row)| row.votes[recovered] > 0);
+        let rows = self.shard().decisions.iter().filter(|(_, row)| row.votes[recovered] != [0; SHARDS]);
         for attempt in Vec::from_iter(rows.map(|(&attempt, _)| attempt)) {
             if self.scenario.has(Rule::RecoveredVotersAreDistrusted) {
                 self.cancel(recovered, attempt);

@@ -32,7 +32,7 @@ pub enum Command {
     /// The inverses for which a limit has waited are confirmed.
     Confirm,
     /// A piece has its locks, since `version` if it writes.
-    Vote { attempt: Attempt, verdict: Verdict, version: u8 },
+    Vote { attempt: Attempt, ordered_by: ShardId, verdict: Verdict, version: u8 },
     /// All locks are held, so the limits can be judged.
     Judge(Attempt),
     /// The answer to that.
@@ -125,7 +125,9 @@ impl Entry<'_> {
             Command::Settle { block, version } => self.settle(block, version),
             Command::Prepare { attempt, ordered_by } => self.enqueue(attempt, ordered_by),
             Command::Confirm => self.vote_where_ready(),
-            Command::Vote { attempt, verdict, version } => self.count_vote(from, attempt, verdict, version),
+            Command::Vote { attempt, ordered_by, verdict, version } => {
+                self.count_vote((ordered_by, from), attempt, verdict, version)
+            }
             Command::Judge(attempt) => self.judge(attempt),
             Command::Judgment(attempt, verdict) => self.count_judgment(attempt, verdict),
             Command::Cancel(attempt) => self.cancel(from, attempt),

@@ -95,7 +95,12 @@ impl Entry<'_> {
         };
         self.tell_decider(
             piece.attempt,
-            Command::Vote { attempt: piece.attempt, verdict, version: hold.since },
+            Command::Vote {
+                attempt: piece.attempt,
+                ordered_by: piece.ordered_by,
+                verdict,
+                version: hold.since,
+            },
         );
     }
 

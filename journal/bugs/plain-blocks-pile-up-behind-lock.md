@@ -37,4 +37,5 @@ A queue for each item was rejected, since a write of several items makes new one
 ## What is left
 
 A shard has at most 64 queues. If more different sets of deciders are awaited at once, the rest share the last queue.
+The search for a write's deciders [follows only 64 locks](overflow-search-stalls-leader.md), so a write behind a longer chain may share another's queue.
 A block that waits behind a queue wounds nobody, so a cycle through it is ended by the 2.5 s.

@@ -15,6 +15,8 @@ use super::locks::{Lock, Mode, Resource};
 
 /// Each release looks at all the pieces that wait for the resource. More than this would not get their turn in time anyway.
 const MAX_WAITING_PIECES: usize = 1024;
+/// A search for the holders behind parked writes follows this many of their locks. It chooses a queue, so it is frozen with the formats.
+const MAX_LOCKS_FOLLOWED: usize = 64;
 /// The index of resources keeps room for this many. A node has hundreds of shards, so each must give back what a burst has taken.
 const KEPT_RESOURCES: usize = 32;
 
@@ -243,16 +245,20 @@ impl LockTable {
         self.rivals(lock, Claimant::FIRST_HOLDER..Claimant::FIRST_WAITER).filter_map(piece_of)
     }
 
-    /// The pieces for which a new write with these locks would wait, directly or behind parked writes.
+    /// The pieces for which a new write with these locks would wait, directly or behind parked writes. A block may have a thousand
+    /// such writes, so this finds only the nearest.
     pub fn holders_before_newcomer(&self, locks: &[Lock]) -> BTreeSet<PieceId> {
-        let (mut holders, mut seen, mut wanted) = (BTreeSet::new(), BTreeSet::new(), locks.to_vec());
-        let mut passed = BTreeSet::new();
-        while let Some(lock) = wanted.pop() {
-            if lock.0 != Resource::ParkedParts && seen.insert(lock) {
-                holders.extend(self.holders(lock));
-                let parked = self.rivals(lock, Claimant::FIRST_WAITER..Claimant::NEWCOMER);
-                wanted.extend(parked.filter(|&it| passed.insert(it)).flat_map(|it| &self.claims[&it]));
+        let (mut holders, mut wanted, mut next) = (BTreeSet::new(), locks.to_vec(), 0);
+        let (mut passed, most) = (BTreeSet::new(), locks.len() + MAX_LOCKS_FOLLOWED);
+        while let Some(&lock) = wanted.get(next) {
+            next += 1;
+            if lock.0 == Resource::ParkedParts {
+                continue;
             }
+            holders.extend(self.holders(lock).take(MAX_LOCKS_FOLLOWED));
+            let parked = self.rivals(lock, Claimant::FIRST_WAITER..Claimant::NEWCOMER);
+            let theirs = parked.filter(|&it| passed.insert(it)).flat_map(|it| &self.claims[&it]);
+            wanted.extend(theirs.take(most - wanted.len()));
         }
         holders
     }
@@ -331,5 +337,22 @@ fn piece_of(claimant: Claimant) -> Option<PieceId> {
     match claimant {
         Claimant::Holding(piece) | Claimant::Waiting(piece) => Some(piece),
         Claimant::Parked(_) => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_search_for_holders_follows_a_short_chain_of_parked_writes_and_not_a_long_one() {
+        let attempt = Attempt { opened_us: 0, opener: 0, ticket: 0, number: 0 };
+        let piece = PieceId { attempt, ordered_by: 0 };
+        let lock = |id| (Resource::Lists(id), Mode::Exclusive);
+        let mut table = LockTable::default();
+        table.claim(Claimant::Holding(piece), vec![lock(0)]);
+        (1..=1000).for_each(|id| table.claim(Claimant::Parked(id), vec![lock(id - 1), lock(id)]));
+        assert_eq!(table.holders_before_newcomer(&[lock(3)]), [piece].into());
+        assert_eq!(table.holders_before_newcomer(&[lock(1000)]), [].into());
     }
 }

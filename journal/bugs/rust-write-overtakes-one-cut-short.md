@@ -1,6 +1,6 @@
 # In Rust, a session's write overtakes one that was cut short
 
-**It is fixed.**
+**It is fixed** for a write that is answered within 6 s. The rest is open.
 
 **Found by** a reading of the manual against the list of promises. The Rust client's README admitted it, although a session is promised to send its writes in order.
 
@@ -16,8 +16,10 @@
 | Keeping the future in the session, for the next write to drive | An idle session would keep a failed connection open, with what the kernel has not yet delivered. |
 | A lock that a session's clones share | Clones exist to write concurrently. |
 
-**What is left.** As in the other clients, a write whose answer is `UNKNOWN`, or never comes, may still take effect later. A session that is parsed from the cookie knows of no such write.
+**What is left.** A write whose answer is `UNKNOWN`, or never comes, may still take effect after the session's next. An independent test of the fix showed that with a relay that held the connection for 16 s. By reading, the other clients are alike.
+To wait until its lease has run out would close that case, but would stop the session's writes for 45 s whenever a follower dies, and would not help after `UNKNOWN`. Only a retry with the write's key settles it, and a caller that has left has asked for none. So the manual tells the caller to make that retry.
+A session that is parsed from the cookie knows of no such write either.
 
 **Cost.** One more copy of each write that has a session. It was not timed.
 
-**Tests.** `a_write_waits_for_one_of_its_session_that_was_cut_short`, and the two after it. All three fail without the wait.
+**Tests.** `a_write_waits_for_one_of_its_session_that_was_cut_short`, and the two after it. All three fail without the wait. `a_write_that_is_held_for_longer_than_any_answer_takes_keeps_its_place` is an expected failure.

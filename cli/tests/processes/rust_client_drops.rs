@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use liana_client::{Client, Error, Result, Session, Start, item};
@@ -74,24 +75,30 @@ async fn calls_of_a_feed_that_are_dropped_share_one_request() -> Result<()> {
     Ok(())
 }
 
-/// Lets the link's add reach the server only after its caller has left. The delete that follows goes by another connection.
-async fn add_is_left_and_then_deleted(leave: impl AsyncFn(&Client, &mut Session, &Notify)) -> Result<()> {
-    let env = TestEnv::new();
-    let _server = env.serve("");
+/// Returns a client of the server, one whose `LINK.ADD` is held on its way until the sender is dropped, and the news that it is held.
+async fn hold_add(env: &TestEnv) -> Result<(Client, Client, Sender<()>, Arc<Notify>)> {
     let direct = Client::connect(&env.address()).await?;
     direct.define("likes", None).await?;
     let (is_held, (release, released)) = (Arc::new(Notify::new()), std::sync::mpsc::channel::<()>());
     let notify = is_held.clone();
-    let hold_add = move |commands: String| {
+    let hold = move |commands: String| {
         if commands.contains("LINK.ADD") {
             notify.notify_one();
             _ = released.recv();
         }
         commands
     };
-    let slow = Client::connect(&editing_proxy(env.address(), hold_add, |replies| replies)).await?;
+    let slow = Client::connect(&editing_proxy(env.address(), hold, |replies| replies)).await?;
+    slow.put_object(1, "post", "").await?;
+    Ok((direct, slow, release, is_held))
+}
+
+/// Lets the link's add reach the server only after its caller has left. The delete that follows goes by another connection.
+async fn add_is_left_and_then_deleted(leave: impl AsyncFn(&Client, &mut Session, &Notify)) -> Result<()> {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let (direct, slow, release, is_held) = hold_add(&env).await?;
     let mut session = Session::new();
-    slow.put_object(1, "post", "").session(&mut session).await?;
     leave(&slow, &mut session, &is_held).await;
 
     let hurried = direct.with_timeout(Duration::from_millis(200));
@@ -99,6 +106,27 @@ async fn add_is_left_and_then_deleted(leave: impl AsyncFn(&Client, &mut Session,
     assert!(matches!(early, Err(Error::TimedOut(_))), "the delete has overtaken the add: {early:?}");
     drop(release);
     assert!(direct.delete_link(1, "likes", 2).session(&mut session).await?.result);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "a known issue"]
+async fn a_write_that_is_held_for_longer_than_any_answer_takes_keeps_its_place() -> Result<()> {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let (direct, slow, release, is_held) = hold_add(&env).await?;
+    let mut session = Session::new();
+    tokio::select! {
+        _ = slow.add_link(1, "likes", 2).session(&mut session).into_future() => panic!("the add was not held"),
+        () = is_held.notified() => {}
+    }
+    direct.delete_link(1, "likes", 2).session(&mut session).await?;
+    drop(release);
+    for _ in 0..200 {
+        let has_landed = direct.delete_link(1, "likes", 2).await?.result;
+        assert!(!has_landed, "the defect: the add has landed after the delete");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
     Ok(())
 }
 

@@ -21,10 +21,12 @@ fn a_proxy_makes_no_write_that_has_waited_in_a_socket_or_a_backlog_through_a_lon
     let write = "OBJ.PUT 1 post late ONCE key\r\nQUIT\r\n";
     open.get_mut().write_all(write.as_bytes()).unwrap();
     let in_backlog = proxy.send(write);
+    let behind_lease = proxy.send(&format!("CLIENT LEASE\r\n{write}"));
     pretend_suspend(&env.path("proxy"), 600);
     kill_process(proxy.process.pid(), Signal::CONT).unwrap();
 
     assert_eq!([open, in_backlog].map(lines_until_closed).concat(), [""; 0]);
+    assert_eq!(lines_until_closed(behind_lease), ["+OK"]);
     assert_eq!(cluster.client("a").data("1 FRESH").as_deref(), Some("new"));
     eventually("a connection that only reads is still served", || {
         reader.try_call::<redis::Value>("OBJ.GET 1").is_ok()

@@ -65,6 +65,8 @@ pub struct Intake {
     arrivals: VecDeque<(usize, Millis)>,
     /// When the command that is being taken arrived.
     pub arrived_at: Millis,
+    /// No input has arrived behind that command.
+    is_last: bool,
     /// How many of the next commands belong to a block of reads. Their replies leave together, so they never fill the queue.
     pub block_commands: usize,
     age: InputAge,
@@ -143,6 +145,7 @@ impl Intake {
 
     /// Finds when the command arrived that has this many bytes behind it.
     fn date(&mut self, bytes_behind: usize) {
+        self.is_last = bytes_behind == 0 && self.backlog.is_none();
         if let Some(backlog) = &self.backlog {
             self.arrived_at = backlog.sent_at();
             return;
@@ -164,8 +167,9 @@ impl Connection {
     }
 
     /// For a lease. The client sends nothing more until it has the reply, so what follows has not waited through a freeze.
+    /// One that has sent more gains nothing.
     pub(super) fn trust_input(&mut self) {
-        self.intake.may_be_old = false;
+        self.intake.may_be_old &= !self.intake.is_last;
     }
 
     pub fn can_take_backlog(&self) -> bool {

@@ -256,6 +256,10 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Sending a connection's dependent writes at once](dependent-writes.md)
 - [What the store assumes of the kernel, RocksDB and raft-rs](storage-assumptions.md)
 - [The manual's caveats, held against the contract](caveats.md)
+- [Failures that were seen once, and not traced](untraced-failures.md)
+- [What failed on starved hosts in five regions](starved-hosts.md)
+- [Scripts that fail on contended cores](contended-cores.md)
+- [Gaps in the tests](gaps-in-the-tests.md)
 
 ## Bugs
 

@@ -12,7 +12,7 @@ An independent reading of the documents listed 35 places that narrow a promise. 
 | Silent leaders cause stale reads. | [Fixed](bugs/starved-leaders-look-like-partition.md), except beside the previous release |
 | Very slow syncs, deep pipelines, writes that take turns, and regions without shards | Each is fixed or a known issue. |
 | Only 99.9% of renders are on time, and 1,000 nodes missed that. A greedy client makes a few reads late. | They narrow the design goals, and are marked as broken in [the list of promises](../testing/promises/PROMISES.md). They are matters of speed, and have no expected failure. |
-| After a fallback, a connection is refused what it has seen. A restarted replica refuses misses. | Promise 7 allows both. The refusal of other items does narrow it. That is a known issue for the proxy, and [a suspicion](open-suspicions.md) beyond a million items. |
+| After a fallback, a connection is refused what it has seen. A restarted replica refuses misses. | Promise 7 allows both. The refusal of other items does narrow it. Those are known issues. |
 | A killed bulk load closes the cluster for ever. | Fixed. The cluster ends the load by itself. |
 | A disk that went back by less than a heartbeat passes for intact. | Promise 7 asks only for what the replica had told that follower. |
 | Rebooted voters wait for absent nodes. | Promise 6 counts a restarted voter as lost. |
@@ -41,9 +41,9 @@ Another independent reading, of commit 1d5d46e6, listed 20 contradictions, and t
 | Not every render is within 100 ms. | Marked as broken in the list of promises, and a limit in the README |
 | No page promised that 99% of `ATOMIC` reads are answered, or named the role for scans. The glossary counted ten promises. The pages disagreed on a region that is cut off during a load, on what is shed first, on reads that wait for a block, and on Rust's deadlines. | The wording is corrected. |
 | `ATOMIC` reads, dependent pipelines, long lines of blocks and wide rounds through a proxy are refused with no fault. Pipelined plain blocks become isolated. | Known issues |
-| A command can take over 5 s. | No test |
-| A region that is cut off refuses more than promise 7 allows. | A known issue for the proxy. Other connections and scans have no test. |
-| Replies, patches, blocks and `LINK.REPLACE` have limits that the contract lacks. | A known issue. The limit on unfinished purges has no expected failure. |
+| A command can take over 5 s. | A known issue |
+| A region that is cut off refuses more than promise 7 allows. | Known issues |
+| Replies, patches, blocks and `LINK.REPLACE` have limits that the contract lacks. | Known issues |
 | Old disks can serve although a witness survives, also with `--forget-after`. `--stopped` can serve data from before a load. | Known issues that cannot be prevented |
 | An undo can exceed a `LIMIT`. | A known issue |
 | An undo could expire a link that was written meanwhile. Plain blocks piled up behind a lock with no limit. A block that waited for a recovered shard could misjudge a link. | Fixed in format 14 |
@@ -54,8 +54,8 @@ Another independent reading, of commit 1d5d46e6, listed 20 contradictions, and t
 | Rebooted voters wait for a leader that is being removed, and a new seat for the catalog. | Promise 6 counts a restarted voter as lost, and either node may be the only witness of old disks. |
 | A recovery from before the finalising could freeze the cluster config. | That concerned format 12, in which no node serves. |
 | A made-up position in the feed shows no loss. | Part of the known issue of old disks with no witness |
-| Purged data could stay in a saved cache. | [Fixed](bugs/purged-data-outlives-deadline.md), except in a folder of a container's host, which has no test |
-| `--forget-after` can leave two voters. A client with floors has plans refused. In Rust, a write that was cut short can follow its session's next. A large store restarts slowly. The chart lets two leaders be evicted together. | No test |
+| Purged data could stay in a saved cache. | [Fixed](bugs/purged-data-outlives-deadline.md), except in a folder of a container's host, which is a known issue |
+| `--forget-after` can leave two voters. A client with floors has plans refused. In Rust, a write that was cut short can follow its session's next. A large store restarts slowly. The chart lets two leaders be evicted together. | The first two are known issues, and the third is [fixed](bugs/rust-write-overtakes-one-cut-short.md). The others have no test. |
 | Other programs' use of the CPU could halt a leader's writes. | Fixed |
 | `liana verify` lets a purge delete a link whose write overlaps it. | The contract spares only the links that are added after the purge's acknowledgment. |
 | There is no rolling upgrade from format 11, and an import refuses fields named `ttl_ms` or `version` until told whose they are. | Both are steps of an upgrade in the changelog. |

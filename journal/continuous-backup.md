@@ -64,3 +64,8 @@ write's effects, both failed it. Ignoring unfinished purges did not, because a s
 - What the trailer costs a write's CPU has not been measured. Its size is from the encoding.
 - Times once also decided what had expired, and which links a purge would delete. [They no longer do](restores-without-clocks.md).
 - The first process takes every full backup alone, and reads the cluster twice for it.
+
+## An expired object's links after a restore
+
+They often outlive the object by about 10 s. By reading, a `PurgeDelete` names the version of the last inverse write from the link's shard, and after a load there has been none.
+So it is declined, and sent again after `PURGE_RESEND`. No promise bounds the time that a purge's deletes take.

@@ -67,7 +67,7 @@ We guessed that evening out each cell first caused most of that, and sent counts
 - `liana-sim --controller` adds a rival controller that hears answers late, and may be deaf to one leader. 200 of its seeds passed, with 5,485 configs.
 - Its first form compared the members with the config a second after the cluster had settled. In 2 of 300 seeds, the balancing had begun another move by then. It now compares them at once.
 - Its leaders at first forgot their made-up shard sizes at a restart. A size then depended on where the shard was, and in seed 324 of 5aa9ec09 the shards never came to rest. The trial now reports the sizes again, as a server does.
-- In seed 331 of that commit, a reader of a feed with 2 KiB of retention got a `TRIMMED` that the checker did not expect. That has [not been reproduced](open-suspicions.md#the-controller).
+- In seed 331 of that commit, a reader of a feed with 2 KiB of retention got a `TRIMMED` that the checker did not expect. That has [not been reproduced](untraced-failures.md#the-controller).
 - [A later trial](fleet-trial.md) measured renders during repairs, and found three more ways in which shards swung. A repair with large shards has not been measured.
 - The limit of 256 votes at once is a precaution for the loss of a large region. No run has shown that it is needed, or that it is low enough.
 - A limit of two copies for each receiver was not built. [Copying few shards at a time protected nothing](reconfiguration.md), because the sender's window already paces the bytes.

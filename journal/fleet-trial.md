@@ -20,7 +20,7 @@ These runs had 8,000 users and a fixed rate, on 32 cores that other work kept ov
 | 29eaef6f, with no upgrade and three deaths | 7,000 | About 170 | 99.912% | Each dead leader was rebuilt within 15 to 20 s, and all 241 shards ended with ten current replicas. `liana verify` kept 23 checks, and left five untested. |
 | With the rule of 13a30e56, up to the followers' upgrade | 7,000 | About 400 | **94.985%** | The servers got six cores where the first run had used over nine. The status stayed unhealthy for two minutes, which ended the run. |
 
-In one more run, [`liana dev` did not start](open-suspicions.md#the-controller). The lone death and the feed's consumers were added after the second run, to test promise 6 and the feed.
+In one more run, [`liana dev` did not start](untraced-failures.md#the-controller). The lone death and the feed's consumers were added after the second run, to test promise 6 and the feed.
 
 Most late renders of the first two runs had one of two causes.
 
@@ -97,3 +97,7 @@ The 13 s that one round once took at 400 leaders did not recur, so it was probab
 The planner now indexes leaders by id, and tries only first copies for misses and primaries. The report no longer plans the balancing to find the repairs. These were not timed apart.
 
 A round blocks no serving thread. It shares one leader's thread for the pages of scans and purges, and a repair waits for the round that is running.
+
+## Late changes during the upgrade
+
+In the whole trial on an idle machine, 4% of the changes took over a second to reach `liana verify`, and up to 6 s. The cause is untraced. They came during the leaders' upgrade, in which each restart counts as a fault, and the feed's second is promised only with no fault.

@@ -147,5 +147,5 @@ So at full size we expect the disks' reads to give way before the leaders' CPU. 
 We had planned one run, at 70% of the highest rate that was on time. Only 120,000 was, and only once, so we ran both at 84,000 and at 70% of the highest rate at which nothing was shed. [The figures](../docs/scale.md#killing-a-leader-and-a-follower) have both.
 **Neither kept 99.9%, even before its first fault.** Virginia, which had the faults, was no later after them than before, except by 0.6 points without void seconds at 84,000. In that run 84 writes failed, at the leader's death.
 
-The second run failed `liana verify`, and we did not repeat it. Its elections were prompt: the last write that found no primary was sent about a second after the kill. The long pauses were refusals by followers of Frankfurt and São Paulo, which are [still open](open-suspicions.md#on-starved-hosts-in-five-regions).
+The second run failed `liana verify`, and we did not repeat it. Its elections were prompt: the last write that found no primary was sent about a second after the kill. The long pauses were refusals by followers of Frankfurt and São Paulo, which are [still open](starved-hosts.md).
 The restarted leader caught up in 12 s in the first run, and in about 30 in the second. `liana verify` did not judge the limit of 5 s on a failover in either, nor the change feed.

@@ -67,6 +67,8 @@ so it would be full when a leader keeps about 14 cores busy. A machine of 32 cor
 We had blamed decoding and routing. But with misses alone, at 80 for an iteration, 30% of its profile, which included our timers, was waking and waiting and 14% the sockets, and none of our functions had over 1.1%. So it now wakes at most two runners in an iteration, which wake
 the others, and it stops running all but the smallest rounds once it is half busy. Six cores were too few to show what that gains. A second thread would need the sockets and TLS out from under the dispatcher's lock, and we did not build it.
 
+A full network thread limits what one leader can carry, which breaks no promise.
+
 ## What stands in the way
 
 | Obstacle | The measurement |

@@ -49,7 +49,7 @@ The expected failure passed, and so did 781 of the 784 stories. It was not merge
 | A saved cache's position | `a_saved_write_that_every_disk_has_lost_stops_its_shard` | A seal in the file, which is easy |
 | A position in a follower's cluster config | `a_catalog_that_has_used_a_followers_epoch_again_stops_when_that_follower_returns` | A seal inside the config, since a follower may have it from a file. The catalog adds that position as it applies the entry, so the secret would become an input of every replica's state. |
 
-The third failure, in `seeds_that_once_failed_pass`, remains if every report is believed. The further messages change every seed's run, and seed 440023778 then meets [something else](open-suspicions.md#refusals-and-delays).
+The third failure, in `seeds_that_once_failed_pass`, remains if every report is believed. The further messages change every seed's run, and seed 440023778 then meets [something else](untraced-failures.md).
 
 The attempt also still believed the positions in a roll call's answer and in `SeenInEarlierEra`, so the thief had two other ways. And no existing cluster has such a secret, nor does one that has ever run without keys have seals for that time. A leader could drop unsealed reports only in a cluster that has had the secret from its first day.
 Each path that is overlooked turns a loud stop into a silent loss, so it must be finished whole, with a planted defect for each path, or not at all.

@@ -31,9 +31,9 @@ Commit c1588989 is the last change to the server.
 | 171017350, 173005136, 174013975 | [A snapshot stalls after its receiver's answers were dropped.](bugs/dropped-chunk-answers-stall-snapshot.md) | Fixed at 2e6fb8cb |
 | 173019795, 174036315 | [A write waits behind the retry of a delegated block.](bugs/block-behind-relayed-retry.md) | Open |
 | 171020518 | [A new connection delays the election that begins an era.](bugs/new-connection-delays-new-era.md) | Open |
-| 174047616 | A region that was cut off refused a list that the connection had just written. Its follower's stream had not carried that change. | Open, as [a suspicion](open-suspicions.md#refusals-and-delays) |
-| 174050253 | A write was shed behind a keyed block and its retry, while the cluster config was changing. Why it was shed was not traced. | Open, as [a suspicion](open-suspicions.md#refusals-and-delays) |
-| 174067904 | After the faults had healed, a command got `UNAVAILABLE` because its link type was unknown. It was not traced. | Open, as [a suspicion](open-suspicions.md#refusals-and-delays) |
+| 174047616 | A region that was cut off refused a list that the connection had just written. Its follower's stream had not carried that change. | Open, as [a suspicion](untraced-failures.md) |
+| 174050253 | A write was shed behind a keyed block and its retry, while the cluster config was changing. Why it was shed was not traced. | Open, as [a suspicion](untraced-failures.md) |
+| 174067904 | After the faults had healed, a command got `UNAVAILABLE` because its link type was unknown. It was not traced. | Open, as [a suspicion](untraced-failures.md) |
 | 174071084, 174074304, 174091964 | A region that was cut off refused a read. The first and the last are in format 9. They were not traced. | Open |
 | 174085269, 174088890, 174091675 | [A snapshot stalls after a fence has dropped its chunks, or their answers.](bugs/dropped-chunk-answers-stall-snapshot.md#three-more-seeds) | Fixed at 2e6fb8cb |
 | 174077213, 174097971 | A write got `OVERLOADED`. They were not traced. | Open |

@@ -43,7 +43,7 @@ We froze the server after 18,000 seeds in a row had passed, and the next 7,000 h
 | `make disk-trials` | 13c6edfe | One of 1,000 trials of damage failed, by [a bug that is fixed](bugs/cut-identity-names-format-1.md), and none of 100 of power cuts. |
 | | 2acc6a22 | Two of 1,000 trials of damage did not heal in 90 s. Both ran at a load average of about 400, and ended with nodes "over 2 s behind". In the one whose logs we read, each sync took 0.6 to 1.1 s. |
 | `make fuzz` | 13c6edfe | It found [two bugs](bugs/receipts-bounce-after-a-handover.md) in messages between peers. That target passes at 2acc6a22. |
-| `make defects` | 13c6edfe | 249 of 250 held. `blocking_clients_slow_down` [fails on contended cores](open-suspicions.md). |
+| `make defects` | 13c6edfe | 249 of 250 held. `blocking_clients_slow_down` [fails on contended cores](contended-cores.md). |
 
 [Upgrades, old data and installs](release-checks.md) have their own page. At ae507b94 and a load average of about 300, five reproductions had not held:
 

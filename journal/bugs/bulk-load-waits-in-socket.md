@@ -28,3 +28,8 @@ An import with no window, or 400,000 `FRESH` reads between regions 500 ms apart,
 - **Cost.** A load without a window now gets `OVERLOADED` through a proxy too. Reads on a private link are neither routed nor hedged.
 - **What is not dated.** Under 64 KiB of input still counts from when it is taken, so that a short pipeline behind a stuck command is served. A proxy that has used half of its `--memory` reads no further ahead. Either can still answer late.
 - **A regression.** One cut-off follower then [failed deep pipelines of reads](proxy-cut-follower-fails-pipeline.md).
+
+## With a larger buffer
+
+**This is open.** In `known/large_send_buffer_delays_answers.py`, 40 MB of writes fit into the client's socket while two of three leaders hang. The last is answered after 5.5 s, against 4.5 s for 4 MB.
+A follower cannot see how long a command has waited in such a buffer, or in a TCP proxy. The flood of very many busy connections was not staged.

@@ -23,3 +23,5 @@ For a dead follower, a leader that hangs, or any node of a large cluster, it nee
 
 **What is left.** A leader that took over 20 s to open its store [was taken to be down](slow-opening-leader-leaves-stale-reads.md).
 Voters of the last release send no word, so beside them only a dead leader of a small cluster ends the hold.
+
+Those 20 s break no promise. Promise 4 counts from the heal, and promise 7 lets a restarted replica answer nothing until it has caught up.

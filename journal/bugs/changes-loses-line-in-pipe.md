@@ -16,3 +16,5 @@ An empty line at every start would break the many readers that have a pipe of th
 **Tests.** `changes::a_change_is_not_appended_to_a_line_that_a_kill_has_left_in_a_lasting_pipe`, which fails on 1d5d46e6. Its second half has no checkpoint.
 
 **Cost.** An empty line at each such start. The manual already told consumers to skip what is not JSON.
+
+A first run into a pipe of another user also begins with an empty line, since it may not mark that pipe. That loses no change, and breaks no promise.

@@ -13,3 +13,5 @@ It was found after [an earlier fix](cut-region-refuses-whole-shards.md).
 **The cost.** Up to 4 MiB for such a connection, within `--client-memory`. The limit has moved and is not gone, since no bounded memory can name any number of items: one other item in a hundred is refused after two million.
 
 **Review of the larger filters.** A test's bound rose from 256 KiB to 1 MiB, which is exactly the four filters that its items fill. A connection's filters count towards `--client-memory`, so that bound is as it was. Each partition's own table can take 4 MiB more, out of the margin.
+
+**This stays open beyond a million.** In `promises/cut_region_refuses_items_after_millions_of_reads.py`, a connection that had read three million was refused 304 of 1,000 others.

@@ -26,3 +26,5 @@ Six stories of refusals now restart the follower first, so that it has no detour
 **Cost.** While a region's replica is away, each of up to four followers is sent all of that shard's changes from another region.
 
 **What is left.** No bounded memory holds every change. Beyond the limit, for a hot list whose changes were merged, in a slot that a follower of a larger region had no use for, and at a follower that has started since the replica stopped, an item is still refused to those who must see it newer. Over HTTP, that is everybody, if the follower has written it.
+
+The expected failure is `promises/cut_region_refuses_http_without_detour.py`, which restarts the follower, and has 20 of 20 pages refused.

@@ -15,3 +15,5 @@
 ## What is left
 
 By reading, a bulk load still calls that replica behind, and refuses until the copy is discarded. The replica could still answer a read, so that check was not loosened.
+
+That breaks no promise: a load is refused before it changes anything, as it is while any node cannot confirm.

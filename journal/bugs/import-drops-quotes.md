@@ -14,3 +14,5 @@
 
 **Review.** A second reviewer imported 400 random files of quotes, delimiters, line breaks and marks, with each kind of quoting and either column first. Each row of a valid file was imported exactly, or was reported.
 Some were [reported wrongly](import-refuses-byte-order-mark.md). Unquoted text that happens to be valid CSV with another meaning is read as CSV, as it must be.
+
+An import once refused a headerless export with tabs whose first row's data had a newline, and asked for `--quoted true`. That is a refusal to guess which names its remedy, and breaks no promise.

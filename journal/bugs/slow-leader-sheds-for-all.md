@@ -1,6 +1,6 @@
 # One slow leader made a follower shed the misses and writes of all
 
-**Found by** a review of the design. [A run on starved hosts](../open-suspicions.md#on-starved-hosts-in-five-regions) had shown reads and writes refused beside an idle leader.
+**Found by** a review of the design. [A run on starved hosts](../starved-hosts.md) had shown reads and writes refused beside an idle leader.
 
 **How it showed.** One of two leaders had a slow disk and too many misses. The follower refused 55% of the other leader's misses, and as many of its writes.
 

@@ -814,3 +814,34 @@ fn nor_is_anything_else_for_each_item() {
     });
     assert!(peak < 80, "the defect: {peak} MiB");
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn an_undo_that_stops_after_its_write_leaves_no_link_of_an_id_that_was_purged_just_before() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE follows INVERSE fans");
+    db.write("LINK.ADD 1 follows 2");
+    let _backup = start_backup(&env, "");
+    let from = now();
+    db.write("LINK.DEL 1 follows 2");
+    let to = now();
+    await_covered(&env, "place", to);
+
+    let mut racer = Some(Client::connect(&env.address()));
+    let purge_and_interrupt = move |commands: String| {
+        if let Some(mut db) = racer.take_if(|_| commands.contains("WATCHED")) {
+            db.write("OBJ.PURGE 1");
+        }
+        // No follower knows that command, so the undo stops where it would read of the purge.
+        if racer.is_none() { commands.replace("SHARD.CHANGES", "SHARD.UNKNOWN") } else { commands }
+    };
+    let proxy = editing_proxy(env.address(), purge_and_interrupt, |replies| replies);
+    let report = env.run_failing(&undo(from, to, &proxy));
+    assert!(report.contains("the undo has stopped"), "{report}");
+    let left = count(&mut db, 1, "follows");
+    env.run(&undo(from, to, &env.address()));
+    assert_eq!(count(&mut db, 1, "follows"), 0, "a second run deletes it");
+    assert_eq!(left, 0, "the defect: a purged id has its link back");
+}

@@ -39,7 +39,7 @@ fn streaming_remotely(has_detour: bool, setup: Setup) -> Checked<(Cluster, [Id; 
     if has_detour { streaming_from_another_region(setup) } else { streaming_without_a_detour(setup) }
 }
 
-fn read_on(cluster: &mut Cluster, client: ClientId, id: Id) -> Checked<String> {
+pub fn read_on(cluster: &mut Cluster, client: ClientId, id: Id) -> Checked<String> {
     let command_id = cluster.send_read(client, get(id));
     cluster.reply(command_id).map(data_or_error)
 }
@@ -299,7 +299,7 @@ fn a_follower_whose_remote_stream_breaks_waits_for_the_next_remote_stream() -> C
     Ok(())
 }
 
-fn fall_back(cluster: &mut Cluster) -> Checked {
+pub fn fall_back(cluster: &mut Cluster) -> Checked {
     cluster.world.isolate(&FAR.nodes());
     cluster.run_for(3 * SECOND)
 }

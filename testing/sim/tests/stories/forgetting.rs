@@ -315,3 +315,18 @@ fn a_lapsed_vote_comes_back_while_another_voters_copy_is_being_built() -> Checke
     cluster.run_for(5 * SECOND)?;
     save(&mut cluster, follower, put(id, "after"))
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_forgotten_leader_that_returns_makes_a_majority_with_one_of_the_two_voters() -> Checked {
+    let (mut cluster, id) = start()?;
+    cluster.world.isolate(&[FAR.leader]);
+    await_forgotten(&mut cluster, &[FAR.leader])?;
+    save(&mut cluster, HOME.follower, put(id, "second"))?;
+    cluster.world.kill(NEAR.leader);
+    cluster.world.reconnect_all();
+    cluster.run_for(60 * SECOND)?;
+    let reply = cluster.write(HOME.follower, put(id, "third"))?;
+    assert_eq!(reply.code(), None, "the defect: two of three leaders run, and take no write");
+    Ok(())
+}

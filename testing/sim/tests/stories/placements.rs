@@ -3,8 +3,9 @@
 use liana_model::cluster::{ClusterSpec, Edit, Survive};
 use liana_model::command::{ObjectEdit, Operation};
 use liana_model::format::{Format, Formats};
+use liana_model::purge::PurgeTarget;
 use liana_model::{Id, NodeId, ShardId};
-use liana_sim::clients::Reply;
+use liana_sim::clients::{FRIEND, Reply};
 use liana_sim::history::WriteId;
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND};
@@ -13,6 +14,8 @@ use crate::blocks::block;
 use crate::fixtures::*;
 use crate::growth::new_id_in;
 use crate::pipelines::{codes, register, send};
+use crate::purges;
+use crate::turns::with_round_trips;
 
 /// The key shards of [`HOME`], in a cluster of six shards.
 const KEY_SHARDS: [ShardId; 2] = [0, 3];
@@ -314,4 +317,29 @@ fn a_drained_region_stays_the_home_of_its_new_objects_even_with_its_leader_switc
         assert_eq!(new_ids(&mut cluster, &writes)?, ids);
     }
     cluster.audit()
+}
+
+/// The purges take turns, so the blocks wait in the follower while a shard that was chosen for them leaves its region.
+fn add_behind_turns_while_a_home_changes(lists: Id) -> Checked<Vec<Reply>> {
+    let mut cluster = start_with_six_shards(with_round_trips(150.0))?;
+    let clear = |id| Operation::Purge(PurgeTarget { id, kind: Some(FRIEND.id) });
+    let refill = |id| (1..=4).map(move |step| purges::add(id, FRIEND, id + step, "refill"));
+    let turns = (1..=lists).flat_map(|id| [clear(id)].into_iter().chain(refill(id)));
+    let blocks = (100..108).map(|n| block([add(n.to_string()), purges::add(lists, FRIEND, n, "last")]));
+    let mut writes = register(&mut cluster, turns, false);
+    writes.extend(register(&mut cluster, blocks, true));
+    let commands = send(&mut cluster, HOME.follower, &writes);
+    reconfigure(&mut cluster, &[Edit::Home(KEY_SHARDS[0], 1)], 5 * SECOND)?;
+    commands.into_iter().map(|command| cluster.reply(command)).collect()
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_write_with_a_new_id_is_made_although_its_shard_changes_its_home_while_it_waits() -> Checked {
+    let has_left = |reply: &&Reply| matches!(reply, Reply::Error(why) if why.contains("changed its home"));
+    for lists in 4..=10 {
+        let replies = add_behind_turns_while_a_home_changes(lists)?;
+        assert_eq!(replies.iter().find(has_left), None, "the defect: a write is refused with no fault");
+    }
+    Ok(())
 }

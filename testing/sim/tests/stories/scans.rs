@@ -8,6 +8,7 @@ use liana_model::{Id, NodeId};
 use liana_sim::clients::{LIKES, Reply, TAG};
 use liana_sim::{Checked, Cluster, MS, Random, SECOND};
 
+use crate::fallback::{fall_back, read_on};
 use crate::fixtures::*;
 
 /// An object's id and 0, or a link's two ids.
@@ -245,5 +246,50 @@ fn hundreds_of_scans_that_start_together_take_turns_and_none_is_refused() -> Che
     }
     let found = Scan::new("OBJ.SCAN post ?").finish(&mut cluster, FAR.follower)?;
     assert_eq!(found, posts);
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_region_that_is_cut_off_answers_a_scan() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, 1))?;
+    cluster.run_for(SECOND)?;
+    assert_eq!(Scan::new("OBJ.SCAN post ?").step(&mut cluster, FAR.follower)?, None);
+    fall_back(&mut cluster)?;
+
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "1");
+    let error = Scan::new("OBJ.SCAN post ?").step(&mut cluster, FAR.follower)?;
+    assert_eq!(error, None, "the defect: a read without options is refused");
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_scan_shows_no_older_object_than_its_connection_has_read() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    let ids = Vec::from_iter(cluster.ids_on(SHARD).take(3));
+    ids.iter().try_for_each(|&id| save(&mut cluster, HOME.follower, put(id, "before")))?;
+    let reader = cluster.connect(FAR.follower);
+    let page = |cluster: &mut Cluster, cursor: &str| {
+        let words = ["OBJ.SCAN", "post", cursor, "COUNT", "1", "PART", "0", "3"].map(str::as_bytes);
+        let command = cluster.clients.admin_command(reader, &words, &mut cluster.world);
+        cluster.reply(command)
+    };
+    let cursor = text(&page(&mut cluster, "0")?.parts()[0]).unwrap();
+    cluster.run_for(SECOND)?;
+    cluster.world.block_packets(&[HOME.leader], &FAR.nodes());
+    cluster.run_for(8 * SECOND)?;
+    ids.iter().try_for_each(|&id| save(&mut cluster, HOME.follower, put(id, "during")))?;
+    cluster.run_for(SECOND)?;
+    for id in ids {
+        assert_eq!(read_on(&mut cluster, reader, id)?, "during");
+    }
+    fall_back(&mut cluster)?;
+    cluster.run_for(2 * SECOND)?;
+
+    let second = page(&mut cluster, &cursor)?;
+    let data = second.parts().get(1).and_then(|items| text(&items.parts()[0].parts()[2]));
+    assert_ne!(data.as_deref(), Some("before"), "the defect: the connection's view goes back");
     Ok(())
 }

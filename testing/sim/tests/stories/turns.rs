@@ -13,7 +13,7 @@ use crate::fixtures::*;
 use crate::isolated_fixtures;
 use crate::pipelines::{codes, merge, register, send};
 
-fn with_round_trips(rtt_ms: f64) -> Setup {
+pub fn with_round_trips(rtt_ms: f64) -> Setup {
     let mut setup = three_regions();
     setup.spec.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0).for_each(|rtt| *rtt = rtt_ms);
     (setup.workers, setup.spec.shards) = (3, 6);

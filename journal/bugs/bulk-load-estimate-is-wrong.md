@@ -19,4 +19,4 @@
 
 **Tests.** `a_bulk_load_of_small_objects_that_fit_the_disk_is_made` and `a_bulk_load_of_similar_documents_that_would_fill_the_disk_is_abandoned` both fail with the first design. The second, and the check's first test, also fail with the release that has no check.
 
-**What is left.** The sizes of blocks and filters are repeated in `room.rs`. Each leader is judged alone, although those of `liana dev` share a disk.
+**What is left.** The sample [failed on mixed sizes](bulk-load-estimate-misses-mixed-sizes.md), and is gone. The sizes of blocks and filters are repeated in `room.rs`. Each leader is judged alone, although those of `liana dev` share a disk.

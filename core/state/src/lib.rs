@@ -101,7 +101,7 @@ pub use self::entry::{CommandResult, EntryPayload, PendingBlock, PendingInverse,
 use self::feed_state::{FeedCounters, FeedWriter};
 use self::isolation::Isolation;
 use self::load::LoadState;
-pub use self::load::{BuiltStep, LoadStep, sample_tables};
+pub use self::load::{BuiltStep, LoadStep, preview_tables};
 pub use self::new_history::NewHistory;
 pub use self::outbox_backlog::OutboxBacklog;
 pub use self::outbox_cursor::OutboxCursor;

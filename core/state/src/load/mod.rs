@@ -14,7 +14,7 @@ use liana_model::load::{Load, LoadCommand, LoadStatus, OpenedLoad, Phase};
 use liana_model::{Millis, Version};
 use serde::{Deserialize, Serialize};
 
-pub use self::rows::sample_tables;
+pub use self::rows::preview_tables;
 pub use self::search::leaves_alone;
 pub use self::step::{BuiltStep, LoadStep};
 use super::StateMachine;

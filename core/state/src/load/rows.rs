@@ -83,7 +83,7 @@ pub(super) fn write_rows(
 }
 
 /// Returns the rows of each table that valid, sorted records would make, so that a tool can estimate their size.
-pub fn sample_tables(records: &mut [Record]) -> Result<Vec<Vec<(RawKey, Bytes)>>> {
+pub fn preview_tables(records: &mut [Record]) -> Result<Vec<Vec<(RawKey, Bytes)>>> {
     let kinds = records.iter().map(|record| record.kind).max().unwrap_or(0);
     let types = (1..=kinds).map(|id| LinkType { id, inverse: Some(id) }).collect();
     // A real version is about the time in microseconds, and takes as many bytes as this one.

@@ -5,13 +5,10 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use indicatif::HumanBytes;
 use liana_admin::ConnectArgs;
-use liana_model::load::chunk::{self, Record};
-use xxhash_rust::xxh3::xxh3_64;
+use liana_model::load::chunk;
 
 use super::staging::Staged;
 
-/// The rows of about this much of each chunk are made and compressed.
-const SAMPLE_BYTES: usize = 32 << 10;
 /// These describe the tables of the store's graph space, as `server/node/src/disk/rocks/database/tuning.rs` sets them up.
 const BLOCK_BYTES: usize = 2 << 10;
 const FILTER_BITS_PER_KEY: usize = 10;
@@ -20,17 +17,11 @@ const RESTART_INTERVAL: usize = 16;
 /// A block's checksum, and its entry in the index.
 const BYTES_PER_BLOCK: usize = 24;
 
-/// Estimates the size of a chunk's rows in tables.
+/// Estimates the size of a chunk's rows in tables. It measures them all, since a few records may take most of the room.
 pub fn table_bytes(chunk: &[u8]) -> Result<u64> {
     let mut records: Vec<_> = chunk::records(chunk).collect::<Option<_>>().context("a chunk is malformed")?;
-    let weight = |records: &[Record]| records.iter().map(|it| it.data.len() as u64 + 8).sum::<u64>();
-    let (whole, length) = (weight(&records), records.len().div_ceil(chunk.len().div_ceil(SAMPLE_BYTES)));
-    // The shards' chunks resemble each other, so a sample from the same place in each could miss a kind of record.
-    let start = xxh3_64(chunk) as usize % records.len() / length * length;
-    let sample = records[start..].chunks_mut(length).next().context("a chunk is empty")?;
-    let tables = liana_state::sample_tables(sample)?;
-    let bytes: usize = tables.iter().map(|rows| compressed_size(rows)).sum();
-    Ok(bytes as u64 * whole / weight(sample))
+    let tables = liana_state::preview_tables(&mut records)?;
+    Ok(tables.iter().map(|rows| compressed_size(rows) as u64).sum())
 }
 
 /// Lays the rows out in blocks as RocksDB does, and compresses each block by itself.
@@ -75,7 +66,7 @@ pub async fn check(staged: &[Staged], connect: &ConnectArgs) -> Result<u64> {
     for report in connect.discover_nodes().await?.leaders_reports().await {
         let shards = report.replicas.iter().filter_map(|replica| staged.get(usize::from(replica.shard)));
         let tables: u64 = shards.map(|it| it.table_bytes).sum();
-        // A tenth more allows for the error of the samples.
+        // A tenth more allows for the error of the estimate.
         let (needed, free) = (tables + tables / 10, report.disk_free_bytes.unwrap_or(u64::MAX));
         ensure!(
             needed <= free,
@@ -87,4 +78,32 @@ pub async fn check(staged: &[Staged], connect: &ConnectArgs) -> Result<u64> {
         least_left = least_left.min(free - needed);
     }
     Ok(least_left)
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_model::load::chunk::{ChunkWriter, Record};
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    fn size_of(objects: &[(u64, Vec<u8>)]) -> u64 {
+        let mut chunk = ChunkWriter::default();
+        for (id, data) in objects {
+            let data = [b"\x03doc", &data[..]].concat();
+            chunk.push(&Record { id: *id, kind: 0, id2: 0, time: 0, data: &data });
+        }
+        table_bytes(&chunk.take().unwrap()).unwrap()
+    }
+
+    #[test]
+    fn a_chunk_of_mixed_sizes_takes_what_its_parts_take() {
+        let noise = |bytes: u64| Vec::from_iter((0..bytes).map(|n| xxh3_64(&n.to_le_bytes()) as u8));
+        for (small, large) in [(vec![0; 900], noise(400_000)), (noise(8), vec![0; 400_000])] {
+            let mut objects = Vec::from_iter((1..200).map(|id| (id, small.clone())));
+            objects.push((200, large));
+            let (whole, parts) = (size_of(&objects), size_of(&objects[..199]) + size_of(&objects[199..]));
+            assert!(whole.abs_diff(parts) < parts / 10, "{whole} bytes together, and {parts} apart");
+        }
+    }
 }

@@ -105,6 +105,8 @@ pub const SNAPSHOT_ORDER_LEASE: Millis = 3000;
 pub const SNAPSHOT_RECEIVER_TIMEOUT: Millis = 10_000;
 /// Unanswered chunks are first sent again after this long. The fence can drop their answers while the connection stays up.
 pub const SNAPSHOT_RESEND_AFTER: Millis = 1500;
+/// A member that keeps refusing snapshots is offered one only this often, since its first chunks use up the sender's rate.
+pub const SNAPSHOT_REFUSED_PAUSE: Millis = 5000;
 /// How long the primary keeps the log for a snapshot's receiver that makes no progress, with the snapshot or with that log.
 pub const KEEP_LOG_AFTER_SNAPSHOT: Millis = 30_000;
 /// A paused transfer keeps the engine from discarding old rows, so both ends give it up after this long.

@@ -32,6 +32,15 @@ pub fn next(reconciler: &mut Reconciler, evidence: &Evidence) -> Option<Change> 
     if let Some(change) = Change::about(regained, "has room again", &config) {
         return Some(change);
     }
+    // A copy that has begun may not fit after all, and an operator's command begins them without asking.
+    let is_stuck = |&&leader: &&NodeId| {
+        !config.upkeep().is_unfit(leader) && evidence.seen.answer(leader).is_some_and(|it| it.room == Some(0))
+    };
+    let stuck =
+        incoming.keys().filter(is_stuck).map(|&leader| (leader, Edit::HasRoom(leader, false))).collect();
+    if let Some(change) = Change::about(stuck, "has no room for the replicas that it is sent", &config) {
+        return Some(change);
+    }
     let mut at_once = usize::from(config.upkeep().at_once.unwrap_or(DEFAULT_AT_ONCE));
     loop {
         let next = reconciler.next_step(at_once, evidence.seen.clock)?;

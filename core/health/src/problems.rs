@@ -34,12 +34,18 @@ pub fn of_node(report: &Report) -> Option<String> {
 fn worst_but_clock(report: &Report) -> Option<String> {
     let any = |condition| report.replicas_in_use().any(|replica| replica.condition == condition);
     let follower = report.follower.clone().unwrap_or_default();
+    let lacks_room = report.replicas.iter().any(|replica| replica.lacks_room);
     let problems = [
         (report.is_stuck(), "stuck"),
         (report.keys.as_ref().is_some_and(|keys| keys.days_left().is_none()), "its certificate has expired"),
         (any(Condition::ReadOnly), "cannot write to disk"),
         (report.disk_hangs(), "its disk hangs"),
+        (
+            lacks_room && report.disk_is_nearly_full,
+            "its disk is nearly full, and some replicas wait for room",
+        ),
         (report.disk_is_nearly_full, "its disk is nearly full"),
+        (lacks_room, "some replicas wait for room on its disk"),
         (!report.has_history && !report.replicas.is_empty(), "has no history"),
         (report.replicas.iter().any(|replica| replica.loss().is_some()), "refuses to serve lost shards"),
         (follower.audit_mismatches > 0, "the auditor has found wrong cache entries"),

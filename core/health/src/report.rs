@@ -213,6 +213,9 @@ pub struct ReplicaReport {
     /// The number of that load, or of one that is still sending its rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub load: Option<u64>,
+    /// The replica needs a snapshot, and the disk had no room for the last one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_room: bool,
     /// The replica is none of those that the shard should have, and is kept only until they have its data.
     #[serde(default)]
     pub is_leaving: bool,

@@ -26,6 +26,7 @@ fn cluster() -> Vec<(Member, Result<Report, String>)> {
             is_recovered: false,
             is_closed_for_load: false,
             load: None,
+            lacks_room: false,
             is_leaving: false,
             has_left: false,
             lag_ms: 90,

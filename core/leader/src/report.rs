@@ -155,6 +155,7 @@ pub fn of_replica(
         is_recovered: replica.is_recovered(),
         is_closed_for_load: replica.is_closed_for_load(),
         load: replica.load_status().phase.is_under_way().then(|| replica.load_status().number),
+        lacks_room: replica.lacks_room_for_snapshot(),
         is_leaving: !topology.group(shard).has(me),
         has_left: has_left(replica, (me, topology), now),
         lag_ms: lag_meter.lag(&replica.watermark(), now),

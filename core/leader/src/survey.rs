@@ -10,8 +10,6 @@ use liana_store::{Replica, Store};
 /// What only the driver can know of a leader's disk.
 #[derive(Debug, Default)]
 pub struct DiskUsage {
-    /// How many more bytes the store may take, if that is known.
-    pub room: Option<u64>,
     /// An estimate of each replica's bytes.
     pub sizes: BTreeMap<ShardId, u64>,
 }
@@ -28,9 +26,10 @@ pub fn part_of(store: &Store, disk: &DiskUsage, misses: Option<&[u64]>, now: Now
         let bytes = disk.sizes.get(&shard).copied().unwrap_or(0);
         Some(ReplicaLoad { shard, bytes, misses: misses?[usize::from(shard)] })
     };
+    let is_full = store.replicas().any(Replica::lacks_room_for_snapshot);
     SurveyAnswer {
         is_read_only: !store.is_writable() || store.disk_hangs(),
-        room: if store.disk_is_nearly_full() { Some(0) } else { disk.room },
+        room: if is_full { Some(0) } else { store.room() },
         primaries: store.replicas().filter(|replica| has_majority(replica, now)).map(state).collect(),
         loads: store.replicas().map(Replica::shard).map_while(load).collect(),
         details: Some(details(store, now)),

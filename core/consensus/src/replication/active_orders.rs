@@ -24,6 +24,8 @@ pub(super) struct Receiver {
     /// The fewest entries that it has lacked since the sender's last report.
     pub(super) least_lag: u64,
     pub(super) progress_at: Millis,
+    /// How many snapshots it has refused.
+    pub(super) refusals: u32,
 }
 
 impl SnapshotOrders {
@@ -35,5 +37,7 @@ impl SnapshotOrders {
 pub(super) struct ActiveOrder {
     pub(super) order: SnapshotOrder,
     pub(super) sender: NodeId,
+    /// The order is not sent before this time.
+    pub(super) due_at: Millis,
     pub(super) last_heard: Millis,
 }

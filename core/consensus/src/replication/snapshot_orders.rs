@@ -10,10 +10,12 @@ use liana_protocol::peer::raft::{SnapshotOrder, SnapshotProgress};
 use super::active_orders::{ActiveOrder, Receiver};
 use crate::Consensus;
 use crate::raft::PeerProgress;
-use crate::timeouts::{KEEP_LOG_AFTER_SNAPSHOT, SNAPSHOT_SENDER_TIMEOUT};
+use crate::timeouts::{KEEP_LOG_AFTER_SNAPSHOT, SNAPSHOT_REFUSED_PAUSE, SNAPSHOT_SENDER_TIMEOUT};
 
 /// A peer reports the size of a snapshot, and the size is added to a limit of the log, which must not overflow.
 const MAX_REPORTED_BYTES: usize = usize::MAX / 4;
+/// A restart or a new term makes a receiver refuse once or twice. One that lacks room goes on refusing.
+const REFUSALS_BEFORE_PAUSE: u32 = 3;
 
 impl Consensus {
     /// Orders the healthy member that is nearest to `to` to send it a snapshot. On a tie, the primary sends it. One that
@@ -39,9 +41,16 @@ impl Consensus {
             to,
             least_index: self.raft.first_index() - 1,
         };
-        snapshots.active.insert(to, ActiveOrder { order, sender, last_heard: now.steady });
-        let receiver =
-            Receiver { bytes_sent: 0, ordered_at_index, least_lag: u64::MAX, progress_at: now.steady };
+        let refusals = snapshots.receivers.get(&to).map_or(0, |receiver| receiver.refusals);
+        let due_at = now.steady + if refusals >= REFUSALS_BEFORE_PAUSE { SNAPSHOT_REFUSED_PAUSE } else { 0 };
+        snapshots.active.insert(to, ActiveOrder { order, sender, due_at, last_heard: due_at });
+        let receiver = Receiver {
+            bytes_sent: 0,
+            ordered_at_index,
+            least_lag: u64::MAX,
+            progress_at: now.steady,
+            refusals,
+        };
         snapshots.receivers.insert(to, receiver);
         tracing::info!(self.shard, to, sender, "ordered a snapshot");
     }
@@ -56,7 +65,8 @@ impl Consensus {
 
     /// The sender of the receiver's snapshot, which may be this member, and the order that it must be given.
     pub fn snapshot_order_for(&mut self, to: NodeId, now: Now) -> Option<(NodeId, SnapshotOrder)> {
-        let active = self.as_primary.as_mut()?.snapshots.active.get_mut(&to)?;
+        let active =
+            self.as_primary.as_mut()?.snapshots.active.get_mut(&to).filter(|it| it.due_at <= now.steady)?;
         if now.since(active.last_heard) > SNAPSHOT_SENDER_TIMEOUT {
             active.sender = self.node.id;
         }
@@ -79,6 +89,7 @@ impl Consensus {
         active.last_heard = now.steady;
         if let Some(receiver) = snapshots.receivers.get_mut(&order.to) {
             (receiver.least_lag, receiver.progress_at) = (u64::MAX, now.steady);
+            receiver.refusals += u32::from(matches!(progress, SnapshotProgress::Refused));
             if let SnapshotProgress::Sent { bytes } = progress {
                 receiver.bytes_sent = (bytes as usize).min(MAX_REPORTED_BYTES);
             }

@@ -43,6 +43,7 @@ impl Surveys {
         let join = |mut whole: SurveyAnswer, part: SurveyAnswer| {
             whole.primaries.extend(part.primaries);
             whole.is_read_only |= part.is_read_only;
+            whole.room = whole.room.into_iter().chain(part.room).min();
             whole.loads.extend(part.loads);
             whole.details = whole.details.zip(part.details).map(|(whole, part)| whole.join(part));
             whole

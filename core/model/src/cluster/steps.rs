@@ -140,9 +140,13 @@ impl Topology {
         let under_way = moving.iter().filter(|&&shard| !is_waiting(shard)).count();
         let (left, mut votes_left) =
             (at_once.saturating_sub(under_way), VOTES_AT_ONCE.saturating_sub(under_way));
-        // A move that copies nothing may be waiting for an absent voter, so it takes no repair's turn.
-        let is_copying =
-            |&&shard: &&ShardId| !is_waiting(shard) && placement(shard).awaited_copies().next().is_some();
+        // A move that copies nothing may be waiting for an absent voter, so it takes no repair's turn. Nor does one that
+        // may be waiting for room.
+        let is_copying = |&&shard: &&ShardId| {
+            !is_waiting(shard)
+                && placement(shard).awaited_copies().next().is_some()
+                && !placement(shard).awaited_copies().any(|node| upkeep.full.contains(&node))
+        };
         let mut repairs_left = at_once.saturating_sub(moving.iter().filter(is_copying).count());
         let mut allowance = Allowance { frozen: &moving | stalled, chosen: BTreeSet::new(), left };
         allowance.frozen.extend(self.shards().filter(|&shard| self.lacks_voters(shard)));

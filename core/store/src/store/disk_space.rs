@@ -28,16 +28,21 @@ const DISK_PER_RETYPE: u64 = 2 * 5 * (64 << 10);
 const DISK_PER_LOG_BYTE: u64 = 8;
 
 impl Store {
-    /// Tells the store how many bytes of its own disk are `free`, and how many it has `room` for before the disk is nearly full.
-    pub fn set_free_disk(&mut self, free: Option<u64>, room: Option<u64>) {
-        (self.disk_space.free, self.disk_space.room) = (free, room);
+    /// Tells the store how many bytes of its own disk are `free`, how many are `usable` before the disk needs its reserve, and how
+    /// many it has `room` for before the disk is nearly full.
+    pub fn set_free_disk(&mut self, free: Option<u64>, usable: Option<u64>, room: Option<u64>) {
+        (self.disk_space.free, self.disk_space.usable, self.disk_space.room) = (free, usable, room);
+    }
+
+    /// How many more bytes the store may take before its disk is nearly full, if that is known.
+    pub fn room(&self) -> Option<u64> {
+        if self.disk_space.is_nearly_full { Some(0) } else { self.disk_space.room }
     }
 
     /// How far the node's logs together may exceed their limit for the receivers of snapshots. Dropping a log frees space only after
     /// more has been written, so this must run out well before the room does.
     pub(super) fn room_for_rebuilds(&self) -> usize {
-        let room = if self.disk_space.is_nearly_full { 0 } else { self.disk_space.room.unwrap_or(u64::MAX) };
-        (room / DISK_PER_LOG_BYTE) as usize
+        (self.room().unwrap_or(u64::MAX) / DISK_PER_LOG_BYTE) as usize
     }
 
     /// Tells the store whether its own disk is nearly full.

@@ -12,7 +12,9 @@ pub struct DiskSpace {
     pub(super) is_nearly_full: bool,
     /// The free bytes of its own disk, if it has been told.
     pub(super) free: Option<u64>,
-    /// How many of those it may take before the disk is nearly full.
+    /// How many of those it may take before the disk needs its reserve.
+    pub(super) usable: Option<u64>,
+    /// How many it may take before the disk is nearly full.
     pub(super) room: Option<u64>,
     /// Whether the disk of each connected leader is nearly full.
     pub(super) peers: BTreeMap<NodeId, bool>,

@@ -53,12 +53,18 @@ impl Store {
             _ => {}
         }
         self.share_append_window(from, shard, now);
+        if matches!(message, GroupMessage::Snapshot(_)) {
+            self.offer_snapshot_room(shard);
+        }
         if self.is_writable()
             && let Some(replica) = self.replicas.get_mut(&shard)
         {
             self.needs_flush.insert(shard);
             let context = &mut Context { now, connections, batch: &mut self.batch, events: &mut self.events };
             replica.receive(from, message, context);
+            if replica.take_dropped_snapshot() {
+                self.deleted.push(shard);
+            }
             if replica.consensus().has_refuted_proposals() {
                 self.drop_own_proposals(shard)?;
             }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use liana_engine::Result;
-use liana_model::{NodeId, Now};
+use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::Connections;
 
 use super::Store;
@@ -12,6 +12,7 @@ use crate::replica::Context;
 use crate::replica::snapshot::chunk_read::{ChunkRead, ChunkReadResult};
 use crate::replica::snapshot::chunk_write::{ChunkWrite, ChunkWriteResult};
 use crate::replica::snapshot::incoming::CHUNK_WINDOW;
+use crate::replica::snapshot::room::SnapshotRoom;
 
 /// How many chunks a peer may have unacknowledged, over all of a node's workers and shards. Each worker's
 /// last read may add to that. So a receiver sets its senders' pace, and its memory is bounded.
@@ -20,6 +21,18 @@ const NODE_WINDOW: u64 = 128;
 const CHUNKS_PER_READ: usize = 8;
 
 impl Store {
+    /// Tells a replica what the disk can take, beside the chunks that are already on their way to it.
+    pub(super) fn offer_snapshot_room(&mut self, shard: ShardId) {
+        let chunks: u64 =
+            self.receiving_snapshots.iter().map(|it| self.replicas[it].unwritten_chunks()).sum();
+        let unwritten = chunks * self.settings.snapshot_chunk_bytes as u64;
+        let room = SnapshotRoom {
+            for_new_replica: self.room().unwrap_or(u64::MAX).saturating_sub(unwritten),
+            for_old_replica: self.disk_space.usable.unwrap_or(u64::MAX).saturating_sub(unwritten),
+        };
+        self.replicas.entry(shard).and_modify(|replica| replica.set_snapshot_room(room));
+    }
+
     /// Must be called after each flush. The work may run on any thread, and its results go to
     /// [`Store::finish_chunk_write`].
     pub fn start_chunk_writes(&mut self) -> Vec<ChunkWrite> {

@@ -69,7 +69,11 @@ impl DiskUsage {
     /// Whether a store could be opened for writing, which flushes its write-ahead logs. If those are long, each vain
     /// attempt would stop its reads for as long as a restart does.
     pub fn has_room_to_open(self, log_bytes: u64) -> bool {
-        self.free >= if log_bytes > 2 * RESERVE_STEP { log_bytes } else { self.reserve(0) / 2 }
+        self.free >= if log_bytes > 2 * RESERVE_STEP { log_bytes } else { self.least_free() }
+    }
+
+    fn least_free(self) -> u64 {
+        self.reserve(0) / 2
     }
 
     fn reserve(self, store_bytes: u64) -> u64 {
@@ -118,6 +122,11 @@ impl SpaceMonitor {
     /// The free bytes of the disk, as of the last check.
     pub fn free(&self) -> Option<u64> {
         self.room.map(|_| self.free)
+    }
+
+    /// How many of the free bytes can be taken without the release of the reserve, as of the last check.
+    pub fn usable(&self) -> Option<u64> {
+        self.free().map(|free| free.saturating_sub(DiskUsage { size: self.size, free }.least_free()))
     }
 
     /// The space of feeds that take this much now, as of the last check.

@@ -141,6 +141,7 @@ mod tests {
             is_recovered: false,
             is_closed_for_load: false,
             load: None,
+            lacks_room: false,
             is_leaving: false,
             has_left: false,
             lag_ms: 0,

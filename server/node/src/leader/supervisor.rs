@@ -97,7 +97,7 @@ impl<'a> Supervisor<'a> {
         for leader in &self.node.leaders {
             let mut leader = leader.lock();
             leader.set_disk_is_nearly_full(is_nearly_full || read_only);
-            leader.set_free_disk(self.space.free(), self.space.room());
+            leader.set_free_disk(self.space.free(), self.space.usable(), self.space.room());
         }
     }
 
@@ -108,7 +108,7 @@ impl<'a> Supervisor<'a> {
         let (topology, me) = (self.node.topology(), self.node.context.me);
         let held: Vec<_> = topology.shards().filter(|&shard| topology.group(shard).has(me)).collect();
         let sizes = held.iter().copied().zip(self.node.rocks.sizes_of_replicas(&held)).collect();
-        let usage = Arc::new(DiskUsage { room: self.space.room(), sizes });
+        let usage = Arc::new(DiskUsage { sizes });
         self.node.leaders.iter().for_each(|leader| leader.lock().set_disk_usage(usage.clone()));
         // The feeds do not grow on a disk that has failed, so it gives no reason to trim them elsewhere.
         if let Some(space) = self.space.for_feeds(self.node.rocks.feed_bytes()).filter(|_| !read_only) {

@@ -122,7 +122,7 @@ fn is_any_relieved(config: &Topology) -> bool {
 /// Gives the balancing something to do.
 fn invent_sizes(Scenario { cluster, random, .. }: &mut Scenario) -> Arc<DiskUsage> {
     let sizes = cluster.world.topology().shards().map(|shard| (shard, random.skewed(1 << 30))).collect();
-    Arc::new(DiskUsage { room: None, sizes })
+    Arc::new(DiskUsage { sizes })
 }
 
 /// A leader forgets the sizes when it restarts, so this must be repeated, as a server's measurements are. Otherwise a shard's

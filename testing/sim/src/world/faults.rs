@@ -93,7 +93,21 @@ impl World {
     pub fn set_room_on_disk(&mut self, node: NodeId, bytes: u64) {
         let change = format!("has room for {bytes} more bytes");
         if let Some(Process::Leader(process)) = &mut self.log_fault(node, &change).0.process {
-            process.leaders_mut().into_iter().for_each(|leader| leader.set_free_disk(None, Some(bytes)));
+            process
+                .leaders_mut()
+                .into_iter()
+                .for_each(|leader| leader.set_free_disk(None, None, Some(bytes)));
+        }
+    }
+
+    /// Tells a running leader whose disk is nearly full how much more it may store before it needs its reserve.
+    pub fn set_usable_disk(&mut self, node: NodeId, bytes: u64) {
+        let change = format!("has {bytes} bytes left beside its reserve");
+        if let Some(Process::Leader(process)) = &mut self.log_fault(node, &change).0.process {
+            process
+                .leaders_mut()
+                .into_iter()
+                .for_each(|leader| leader.set_free_disk(None, Some(bytes), Some(0)));
         }
     }
 

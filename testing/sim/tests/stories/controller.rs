@@ -411,6 +411,87 @@ fn a_drain_passes_over_the_nearest_region_if_that_is_full_or_dead() -> Checked {
     Ok(())
 }
 
+/// Every shard's log is too short for a new replica, and the first region's `room` is too little for one. Two moves are under
+/// way at a time. The controller knows no shard's size, so it takes any room for enough.
+fn second_copies_that_do_not_fit(room: u64) -> Checked<Cluster> {
+    let mut spec = ClusterSpec { shards: 9, ..ClusterSpec::uniform(3, 4, 1, Survive::Node) };
+    spec.controller.repair_after_seconds = Some(5);
+    let mut setup = Setup { spec, ..three_regions() };
+    (setup.leader.runs_controller, setup.leader.store.log_entries) = (true, 4);
+    let mut cluster = Cluster::ready(setup)?;
+    cluster.clients.allow_failures();
+    (0..12).try_for_each(|round| write_to_every_shard(&mut cluster, &format!("round {round}")))?;
+    for leader in cluster.world.topology().clone().present_in(0, Role::Leader) {
+        cluster.world.set_room_on_disk(leader, room);
+    }
+    edit(&mut cluster, &[Edit::Copies(2), Edit::Resume(2)])?;
+    cluster.run_for(20 * SECOND)?;
+    let problems = cluster.world.status(&cluster.world.nodes()).problems.join("\n");
+    assert!(problems.contains("some replicas wait for room"), "{problems}");
+    Ok(cluster)
+}
+
+#[test]
+fn copies_that_do_not_fit_wait_until_there_is_room_or_the_change_is_taken_back() -> Checked {
+    for is_taken_back in [false, true] {
+        let mut cluster = second_copies_that_do_not_fit(0)?;
+        write_to_every_shard(&mut cluster, "meanwhile")?;
+        if is_taken_back {
+            edit(&mut cluster, &[Edit::Copies(1)])?;
+        } else {
+            for leader in cluster.world.topology().clone().present_in(0, Role::Leader) {
+                cluster.world.set_room_on_disk(leader, 1 << 30);
+            }
+        }
+        assert!(cluster.run_until(60 * SECOND, |it| !it.world.topology().is_changing())?);
+        cluster.await_healthy()?;
+        cluster.audit()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_repair_goes_by_the_room_that_the_leaders_have_now() -> Checked {
+    let mut cluster = one_region(4, 8, Some(5))?;
+    let leaders = cluster.world.tier(Role::Leader).to_vec();
+    leaders.iter().for_each(|&leader| cluster.world.set_room_on_disk(leader, 0));
+    let held = held_by(cluster.world.topology(), leaders[3]);
+    cluster.world.destroy(leaders[3]);
+    cluster.run_for(30 * SECOND)?;
+    assert!(held.iter().all(|&shard| cluster.world.topology().group(shard).has(leaders[3])));
+    leaders[..3].iter().for_each(|&leader| cluster.world.set_room_on_disk(leader, 1 << 30));
+    assert!(cluster.run_until(60 * SECOND, |it| held_by(it.world.topology(), leaders[3]).is_empty())?);
+    write_to_every_shard(&mut cluster, "after")
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_copy_that_turns_out_not_to_fit_goes_to_a_leader_with_room() -> Checked {
+    let mut cluster = second_copies_that_do_not_fit(100)?;
+    let config = cluster.world.topology().clone();
+    let receiver = *config.upkeep().full.first().unwrap();
+    for leader in config.present_in(0, Role::Leader).filter(|&leader| leader != receiver) {
+        cluster.world.set_room_on_disk(leader, 1 << 30);
+    }
+    let has_ended = cluster.run_until(120 * SECOND, |it| it.world.topology().moving().next().is_none())?;
+    assert!(has_ended, "the defect: a copy waits for room although other leaders have some");
+    Ok(())
+}
+
+#[test]
+fn copies_that_do_not_fit_hold_up_no_repair() -> Checked {
+    let mut cluster = second_copies_that_do_not_fit(100)?;
+    // A move that awaits the dead leader would give up its turn anyway.
+    let config = cluster.world.topology().clone();
+    let is_awaited =
+        |leader| config.moving().any(|it| config.placement(it).awaited_copies().any(|it| it == leader));
+    let dead = config.present_in(1, Role::Leader).find(|&leader| !is_awaited(leader)).unwrap();
+    cluster.world.destroy(dead);
+    let is_replaced = |config: &Topology| config.shards().all(|shard| !config.group(shard).has(dead));
+    assert!(cluster.run_until(60 * SECOND, |it| is_replaced(it.world.topology()))?);
+    write_to_every_shard(&mut cluster, "after")
+}
+
 #[test]
 fn a_leader_that_dies_while_three_voters_become_five_is_repaired() -> Checked {
     for delay in [0, 600 * MS, 1200 * MS] {

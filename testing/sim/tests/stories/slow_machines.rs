@@ -125,7 +125,7 @@ fn a_shard_whose_copies_are_both_slow_moves_one_and_it_does_not_move_back() -> C
 fn a_large_shard_is_not_copied_for_slowness_that_ends_sooner_than_the_copy_would() -> Checked {
     let mut cluster = start()?;
     let sizes = cluster.world.topology().shards().map(|shard| (shard, 2 << 30)).collect();
-    let usage = Arc::new(DiskUsage { room: None, sizes });
+    let usage = Arc::new(DiskUsage { sizes });
     for leader in 0..4 {
         _ = cluster.world.run_operator_command(leader, "measures its disk", |workers| {
             workers.iter_mut().for_each(|worker| worker.set_disk_usage(usage.clone()));

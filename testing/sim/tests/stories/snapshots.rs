@@ -39,6 +39,17 @@ fn far_leader_needs_a_snapshot_in(mut setup: Setup, feed_bytes: u64) -> Checked<
     Ok(cluster)
 }
 
+/// How many copies of the shard have rows on the far leader's disk.
+fn copies(cluster: &Cluster) -> usize {
+    let has_rows = |&copy: &_| {
+        let (rows, mut is_empty) = (CopyPrefix { shard: SHARD, copy }.all(), true);
+        let visit = &mut |_: &[u8], _: &[u8]| std::mem::replace(&mut is_empty, false);
+        cluster.world.disk(FAR.leader).scan(Space::Graph, keys::borrow(&rows), visit).unwrap();
+        !is_empty
+    };
+    (0..10).filter(has_rows).count()
+}
+
 /// The sender and the number of each chunk that has been delivered since the last call.
 fn chunks(cluster: &mut Cluster) -> Vec<(NodeId, u64)> {
     let chunk_in = |(from, _, message)| match message {
@@ -181,15 +192,6 @@ fn the_rows_of_a_snapshot_that_was_interrupted_and_then_not_needed_are_deleted()
         for (round, id) in cluster.ids_on(SHARD).take(100).enumerate() {
             save(&mut cluster, HOME.follower, put(id, format!("{round:500}")))?;
         }
-        let copies = |cluster: &Cluster| {
-            let has_rows = |&copy: &_| {
-                let (rows, mut is_empty) = (CopyPrefix { shard: SHARD, copy }.all(), true);
-                let visit = &mut |_: &[u8], _: &[u8]| std::mem::replace(&mut is_empty, false);
-                cluster.world.disk(FAR.leader).scan(Space::Graph, keys::borrow(&rows), visit).unwrap();
-                !is_empty
-            };
-            (0..10).filter(has_rows).count()
-        };
         cluster.world.start(FAR.leader)?;
         cluster.run_for(4 * SECOND)?;
         assert_eq!(copies(&cluster), 2, "no snapshot has begun");
@@ -260,5 +262,32 @@ fn the_log_that_is_kept_for_a_snapshot_leaves_the_disk_room() -> Checked {
     }
     cluster.run_for(60 * SECOND)?;
     assert_eq!(cluster.health(FAR.leader, SHARD), Some(Health::Current));
+    cluster.audit()
+}
+
+/// The far leader's disk is nearly full throughout. It runs out in the middle of the snapshot, and later has a little room again.
+#[test]
+fn a_snapshot_that_does_not_fit_is_deleted_and_seldom_tried_until_it_does() -> Checked {
+    let mut setup = three_regions();
+    setup.leader.store.snapshot_table_bytes = 512;
+    let mut cluster = far_leader_needs_a_snapshot_in(setup, 0)?;
+    cluster.world.set_disk_is_nearly_full(FAR.leader, true);
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(copies(&cluster), 2, "no snapshot has begun");
+    cluster.world.set_usable_disk(FAR.leader, 0);
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(copies(&cluster), 1);
+    cluster.world.take_captured();
+    cluster.run_for(20 * SECOND)?;
+    let attempts = chunks(&mut cluster).iter().filter(|(_, number)| *number == 0).count();
+    assert!((1..=5).contains(&attempts), "{attempts} attempts");
+    let problems = cluster.world.status(&cluster.world.nodes()).problems.join("\n");
+    assert!(problems.contains("some replicas wait for room"), "{problems}");
+
+    cluster.world.set_usable_disk(FAR.leader, 100_000);
+    cluster.run_for(60 * SECOND)?;
+    assert_eq!(cluster.health(FAR.leader, SHARD), Some(Health::Current));
+    cluster.world.set_disk_is_nearly_full(FAR.leader, false);
+    cluster.await_healthy()?;
     cluster.audit()
 }

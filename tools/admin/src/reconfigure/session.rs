@@ -272,7 +272,11 @@ fn describe_wait(config: &Topology) -> String {
     let shards = config.moving().map(|shard| shard.to_string()).collect::<Vec<_>>().join(", ");
     let joining = |shard| config.placement(shard).awaited_copies();
     let nodes: BTreeSet<_> = config.moving().flat_map(joining).map(|node| &*config.node(node).name).collect();
-    if nodes.is_empty() {
+    let full = config.upkeep().full.iter().map(|&node| &*config.node(node).name);
+    let full = Vec::from_iter(full.filter(|name| nodes.contains(name))).join(", ");
+    if !full.is_empty() {
+        format!("Shards {shards} are waiting, and {full} may lack room for them; see liana status.")
+    } else if nodes.is_empty() {
         format!("Shards {shards} are waiting for their new voters to catch up.")
     } else {
         format!("Shards {shards} are waiting for {} to start and catch up.", Vec::from_iter(nodes).join(", "))

@@ -17,7 +17,8 @@
 //! 2. The [sender] reads chunks from one unchanging view of its engine, on [other threads](chunk_read). Each
 //!    [transfer] has a window of unacknowledged chunks, and after a broken connection it resumes at the first of them.
 //! 3. The [receiver] turns the chunks into table files, also on [other threads](chunk_write), and has the engine ingest
-//!    them under the key prefix of its *spare* copy. It goes on answering reads from its live copy meanwhile.
+//!    them under the key prefix of its *spare* copy. It goes on answering reads from its live copy meanwhile. It gives
+//!    up if its disk lacks [room].
 //! 4. When every chunk is in, the receiver shows Raft the snapshot's position. If Raft accepts it, one small write
 //!    swaps the two copies. A crash at any earlier moment costs nothing but the transfer.
 //!
@@ -28,6 +29,7 @@ pub mod chunk_read;
 pub mod chunk_write;
 pub mod incoming;
 pub mod receiver;
+pub mod room;
 mod sender;
 #[cfg(test)]
 mod tests;
@@ -40,6 +42,7 @@ use liana_model::NodeId;
 use liana_model::cluster::Members;
 
 use self::incoming::IncomingSnapshot;
+use self::room::Attempts;
 use self::transfer::OutgoingSnapshot;
 
 /// The snapshots that a replica is receiving and sending.
@@ -51,6 +54,7 @@ pub struct Snapshots {
     begun: u64,
     /// Some snapshot that was not installed may have left rows in the spare copy.
     has_filled_spare: bool,
+    attempts: Attempts,
 }
 
 impl Snapshots {

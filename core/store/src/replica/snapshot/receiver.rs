@@ -47,11 +47,16 @@ impl Replica {
         } else {
             self.could_be_primary(primary, term)
         };
-        if !is_expected || !is_ordered || self.consensus.raft().has_pending_snapshot() {
+        let (is_first, is_repeat) = (known.is_none(), known.is_some_and(|it| number < it.chunks_received));
+        if !is_expected
+            || !is_ordered
+            || self.consensus.raft().has_pending_snapshot()
+            || !(is_repeat || self.admit_chunk(rows.0.len(), is_first, context))
+        {
             self.consensus.send(from, GroupMessage::Received { transfer, chunks: None }, context.connections);
             return;
         }
-        if known.is_none() {
+        if is_first {
             self.begin_receiving(from, transfer, context);
         }
         let incoming = self.snapshots.incoming.as_mut().expect("the snapshot was known or has begun");
@@ -72,6 +77,9 @@ impl Replica {
     /// Deletes the rows of a snapshot that has proved needless, since no later purge would reach them. It waits until the live
     /// copy is current, because an inventory that was rolled back may take the newer copy for the spare.
     pub(crate) fn clear_needless_spare(&mut self, context: &mut Context) {
+        if self.lacks_room_for_snapshot() && self.health(context.now) == Health::Current {
+            self.snapshots.attempts.forget_failure();
+        }
         fail::fail_point!("needless-snapshot-is-kept", |_| ());
         if self.snapshots.has_filled_spare
             && self.health(context.now) == Health::Current
@@ -235,6 +243,7 @@ impl Replica {
         self.consensus.note_installed(checkpoint(&self.state), context.batch);
         self.inventory.switch_to_spare();
         self.snapshots.has_filled_spare = false;
+        self.snapshots.attempts.forget_failure();
         if self.relation(&old_position) == Relation::Forgotten {
             tracing::warn!(
                 self.shard,

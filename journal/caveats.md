@@ -55,7 +55,7 @@ Another independent reading, of commit 1d5d46e6, listed 20 contradictions, and t
 | A recovery from before the finalising could freeze the cluster config. | That concerned format 12, in which no node serves. |
 | A made-up position in the feed shows no loss. | Part of the known issue of old disks with no witness |
 | Purged data could stay in a saved cache. | [Fixed](bugs/purged-data-outlives-deadline.md), except in a folder of a container's host, which is a known issue |
-| `--forget-after` can leave two voters. A client with floors has plans refused. In Rust, a write that was cut short can follow its session's next. A large store restarts slowly. The chart lets two leaders be evicted together. | The first two are known issues, and the third is [fixed](bugs/rust-write-overtakes-one-cut-short.md). The others have no test. |
+| `--forget-after` can leave two voters. A client with floors has plans refused. In Rust, a write that was cut short can follow its session's next. A large store restarts slowly. The chart lets two leaders be evicted together. | The first two are known issues, and so is [what is left of the third](bugs/rust-write-overtakes-one-cut-short.md). The others have no test. |
 | Other programs' use of the CPU could halt a leader's writes. | Fixed |
 | `liana verify` lets a purge delete a link whose write overlaps it. | The contract spares only the links that are added after the purge's acknowledgment. |
 | There is no rolling upgrade from format 11, and an import refuses fields named `ttl_ms` or `version` until told whose they are. | Both are steps of an upgrade in the changelog. |

@@ -6,7 +6,7 @@ None of these has a reproduction, and none is known to be fixed.
 - `liana follow` once exited with "Connection reset" while it and Liana were killed at random. It was not traced.
 - After a recovery, `liana status` once listed an unfinished purge with 400 links left. Nobody checked whether it went on.
 - `liana-sim --isolation` had an atomic read refused with no fault in seed 8134 at bda735c4, and in seeds 234 and 274 at about facef575. The last two reads were sent after the faults had ended, so the check is right to count them. In 274 the shard that the error names was current all the while. That fits the reads that did not converge before 4d23e2e6. All three seeds pass since, but its change of timing could explain that too.
-- A bootstrap that came 0.1 s after a follower's start once overlooked the history in its saved cache.
+- A bootstrap that came 0.1 s after a follower's start once overlooked the history in its saved cache. That did not recur in 90 bootstraps at 59f742d9, which came within 0.2 s of the start of a follower with one shard, most on busy cores.
 - In the check's run of an hour, 16 writes failed 5 to 6 s after a cut of 330 s had healed. It was not traced.
 - While 15 nodes were rolled and their regions' copies changed, about 1% of renders and 0.4% of writes failed. It was not traced. In a repetition with a light load, no read of 15,825 failed, and 2 of 13,554 writes ended in `UNKNOWN` during a leader's restart. `no_write_fails_while_leaders_restart_and_the_copies_change` showed none, with 180 timings.
 - A paused `liana backup` in `tools_under_faults` once died with no output. It did not recur in 16 runs.

@@ -15,28 +15,22 @@ A folder of the host that is mounted into a container is covered by neither.
 
 **The cost.** A follower that has been away from a quiet shard for over a day may drop its cache of it. A shell and a `sleep` run for up to twelve minutes after a follower has stopped.
 
-## Damaged files that a rebuild has made spare
-
-The commonest thing to be set aside needed no disaster. One bad block on one leader left a whole table in `damaged-*` for good, although the other voters rebuilt the replica at once, and no alert fired for it.
-
-**Fix.** A leader [deletes those folders](../../server/node/src/leader/damaged_folders.rs) once each of its replicas is current, has another voter and no quarantined copy, and has never been recovered. It must see that twice, an hour apart.
-That is the evidence on which it already deletes the damaged copy itself.
-
-**Not chosen.** To compare a folder's date with that of the last recovery. A wrong clock would then delete a last copy.
-
-**Tests.** `a_purged_person_s_bytes_leave_the_damaged_files_of_a_leader_that_has_been_rebuilt` fails with the old program. `damaged_files_stay_after_a_recovery_although_its_other_copies_are_discarded` has the other side.
-
-**Cost.** A leader lists its data folder every five seconds. An operator has an hour to copy damaged files for a diagnosis.
-
 ## What stays
 
-**This is open.** Quarantined copies, the folder `unapplied-writes` and the other `damaged-*` folders stay until an operator deletes them. The alert `LianaCopiesKept` fires once a copy is a week old. Neither of these designs was built:
+**This is open.** Quarantined copies and the folders `damaged-*` and `unapplied-writes` stay until an operator deletes them. The alert `LianaCopiesKept` fires once a copy is a week old. Neither of these designs was built:
 
 | Design | Why not |
 |---|---|
 | Delete them after a week | Promise 9 says that Liana never deletes what may be the last copy, and these are kept only because they may be. A recovery's `--accept-loss` chooses what to serve, and a damaged file is set aside with no operator at all. |
 | Apply each purge to them too | A damaged file cannot be rewritten. A copy's log and feed hold the data as well, and a copy with rows taken out is at no position of any history, so a recovery from it would serve a state that never was. A node that no longer has the shard hears of no purge. |
 
-For a damaged file, the two promises contradict each other. An unreadable block can hold a purged person's rows beside the last copy of another's, and nothing can tell which bytes are whose. One promise demands that the block goes, and the other that it stays. Only its deletion cannot be taken back.
-
 The expected failure is `a_purged_person_s_bytes_leave_what_a_recovery_has_set_aside`.
+
+## Deleting damaged files that seem spare
+
+**Failed attempt,** in 2d9cd370. A leader deleted its folders `damaged-*` once each of its replicas had been current for an hour, with another voter, no quarantined copy and no recovery in its past.
+
+An independent test of that made it delete the last copy of acknowledged writes in two ways. A recovered shard had moved to another leader, and so no longer counted. And the replica had been rebuilt from an old disk that no witness contradicted.
+The first could be mended. The second cannot, since nothing on any node shows that loss. So it was undone.
+
+For a damaged file, the two promises contradict each other. An unreadable block can hold a purged person's rows beside the last copy of another's, and nothing can tell which bytes are whose. Only its deletion cannot be taken back.

@@ -1,12 +1,12 @@
 //! `LINK.CLEAR` and `OBJ.PURGE`, as a stock client and an operator see them. The simulator covers their races.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use redis::Value;
 use rustix::process::Signal;
 
-use crate::harness::{Client, DevCluster, TestEnv, eventually, quarantine_folders};
+use crate::harness::{Client, DevCluster, TestEnv, eventually};
 
 fn count(db: &mut Client, id: u64, kind: &str) -> u64 {
     db.call::<(u64, u64)>(&format!("LINK.COUNT {id} {kind} FRESH")).1
@@ -67,12 +67,8 @@ fn a_purge_shows_its_progress_and_finishes_after_its_primary_is_killed() {
 
 /// The files of the data folder that hold the text. Random text survives compression.
 fn files_with(env: &TestEnv, text: &str) -> Vec<PathBuf> {
-    files_under(env.path("data"), text)
-}
-
-fn files_under(folder: PathBuf, text: &str) -> Vec<PathBuf> {
     let mut files = Vec::new();
-    let mut pending = vec![folder];
+    let mut pending = vec![env.path("data")];
     while let Some(path) = pending.pop() {
         if let Ok(entries) = fs::read_dir(&path) {
             pending.extend(entries.flatten().map(|entry| entry.path()));
@@ -119,54 +115,6 @@ fn a_purged_person_s_bytes_leave_the_raft_log_the_feed_and_every_file() {
     assert!(!files_with(&env, KEPT).is_empty());
 }
 
-fn lose_list_of_files(data: &Path) {
-    let current = fs::read_to_string(data.join("store/CURRENT")).unwrap();
-    fs::remove_file(data.join("store").join(current.trim())).unwrap();
-}
-
-const SHORT_DEADLINES: [(&str, &str); 1] = [("LIANA_COMPACTION_INTERVAL", "1")];
-const VOTERS: [&str; 3] = ["a-leader-1", "a-leader-2", "a-leader-3"];
-
-#[test]
-fn a_purged_person_s_bytes_leave_the_damaged_files_of_a_leader_that_has_been_rebuilt() {
-    const SECRET: &str = "Zq7#vK2!xW9@mB4$";
-    let env = TestEnv::new();
-    let dev = DevCluster::start_with(&env, &["a"], 0, "--shards 2 --followers 1", &SHORT_DEADLINES);
-    let (db, data) = (&mut dev.client("a"), dev.data_folder(VOTERS[0]));
-    db.write_with_retries(&format!("OBJ.PUT 1 user {SECRET}"));
-    eventually("the leader has the object", || !files_under(data.clone(), SECRET).is_empty());
-    VOTERS.iter().for_each(|voter| dev.fault(&format!("kill {voter}")));
-    lose_list_of_files(&data);
-
-    // Alone, it cannot know that any other copy survives.
-    dev.fault(&format!("start {}", VOTERS[0]));
-    eventually("the files are set aside", || !quarantine_folders(&data).is_empty());
-    std::thread::sleep(LOOKS_AT_DAMAGED_FOLDERS);
-    assert!(quarantine_folders(&data).into_iter().any(|folder| !files_under(folder, SECRET).is_empty()));
-
-    VOTERS[1..].iter().for_each(|voter| dev.fault(&format!("start {voter}")));
-    db.write_with_retries("OBJ.PURGE 1");
-    eventually("the damaged files are gone", || quarantine_folders(&data).is_empty());
-}
-
-/// A leader looks every five seconds, and deletes at its second look.
-const LOOKS_AT_DAMAGED_FOLDERS: std::time::Duration = std::time::Duration::from_secs(12);
-
-#[test]
-fn damaged_files_stay_after_a_recovery_although_its_other_copies_are_discarded() {
-    let env = TestEnv::new();
-    let dev = DevCluster::start_with(&env, &["a"], 0, "--shards 2 --followers 1", &SHORT_DEADLINES);
-    dev.client("a").write_with_retries("OBJ.PUT 1 user x");
-    VOTERS.iter().for_each(|voter| dev.fault(&format!("kill {voter}")));
-    VOTERS[..2].iter().for_each(|voter| lose_list_of_files(&dev.data_folder(voter)));
-    VOTERS.iter().for_each(|voter| dev.fault(&format!("start {voter}")));
-    let succeeds = |command| env.spawn(&format!("{command} --connect {}", env.address())).wait().success();
-    eventually("the shards are recovered", || succeeds("recover --all --accept-loss") && succeeds("status"));
-    eventually("the other copies are discarded", || succeeds("recover --discard --accept-loss"));
-    std::thread::sleep(LOOKS_AT_DAMAGED_FOLDERS);
-    VOTERS[..2].iter().for_each(|voter| assert_eq!(quarantine_folders(&dev.data_folder(voter)).len(), 1));
-}
-
 #[test]
 #[ignore = "a known issue"]
 fn a_purged_person_s_bytes_leave_what_a_recovery_has_set_aside() {
@@ -175,7 +123,8 @@ fn a_purged_person_s_bytes_leave_what_a_recovery_has_set_aside() {
     let mut server = env.serve("");
     Client::connect(&env.address()).write(&format!("OBJ.PUT 1 user {SECRET}"));
     server.stop(Signal::KILL);
-    lose_list_of_files(&env.path("data"));
+    let current = fs::read_to_string(env.path("data/store/CURRENT")).unwrap();
+    fs::remove_file(env.path("data/store").join(current.trim())).unwrap();
 
     let deadlines = "--feed-age 1 --raft-log-age 1 --compaction-interval 1";
     let _server = env.spawn(&format!("serve --data data --port {} {deadlines}", env.port));

@@ -57,7 +57,6 @@
 
 mod backlog;
 mod backup_pages;
-mod damaged_folders;
 mod disk_queues;
 mod disk_threads;
 mod gathered_reads;

@@ -13,7 +13,6 @@ use liana_model::history::HistoryId;
 use liana_model::{Millis, Now};
 use liana_store::{FeedSpace, Replica, TICK};
 
-use super::damaged_folders::DamagedFolders;
 use super::disk_queues::{DiskSenders, MaintenanceTask};
 use super::shared::{Failure, LeaderNode};
 use super::version_lead::VersionLead;
@@ -40,7 +39,6 @@ pub struct Supervisor<'a> {
     /// The workers' statistics at the last report, from which the counters' increments are computed.
     last_stats: Stats,
     version_lead: VersionLead,
-    damaged_folders: DamagedFolders,
 }
 
 impl<'a> Supervisor<'a> {
@@ -64,7 +62,6 @@ impl<'a> Supervisor<'a> {
             measure_ticker: Ticker::new(MEASURE_INTERVAL),
             last_stats: Stats::default(),
             version_lead: VersionLead::default(),
-            damaged_folders: DamagedFolders::default(),
         }
     }
 
@@ -113,9 +110,6 @@ impl<'a> Supervisor<'a> {
         // The feeds do not grow on a disk that has failed, so it gives no reason to trim them elsewhere.
         if let Some(space) = self.space.for_feeds(self.node.rocks.feed_bytes()).filter(|_| !read_only) {
             self.share_among_feeds(space);
-        }
-        if !read_only {
-            self.damaged_folders.delete_if_spare(self.node, self.folder, clock::now());
         }
     }
 

@@ -88,7 +88,7 @@ fn swap(data: &Path) -> io::Result<ScratchFolder> {
     Ok(old)
 }
 
-/// Links the named files of the store into a new `damaged-*` folder, which stays while it may be a last copy. Returns that
+/// Links the named files of the store into a new `damaged-*` folder, which only an operator deletes. Returns that
 /// folder, or `None` if none of the files exists.
 pub fn keep_originals(data: &Path, names: &[String]) -> io::Result<Option<PathBuf>> {
     let store = data.join(STORE);

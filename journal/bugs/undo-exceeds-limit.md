@@ -1,6 +1,6 @@
 # An undo takes a list beyond its `LIMIT`, and does not say so
 
-**The list is now named.** It can still exceed its limit, which [no undo can prevent](#why-no-undo-can-keep-the-limit).
+**The list is now named.** It can still exceed its limit, which [no undo can prevent](#why-no-undo-can-keep-the-limit-of-a-list-that-was-filled-before-it).
 
 **Found by** a reading of the manual, and shown on real processes by an independent test.
 
@@ -17,7 +17,7 @@ Links are now deleted before any is added, so a list that is not named is within
 
 **Cost.** The plan holds one entry for each list of a link that it may bring back.
 
-## Why no undo can keep the limit
+## Why no undo can keep the limit of a list that was filled before it
 
 Take a list of `LIMIT 1`. Its link A is deleted in the window, and B is added after it. The contract says that an undo gives A its earlier state, since A has not been written since, and that it leaves B alone. So the list ends with two links under any undo that keeps the contract, even one that knows the limit.
 The promise of `LIMIT` covers a list all of whose links are added with it, and the undo's add has none.
@@ -25,3 +25,9 @@ The promise of `LIMIT` covers a list all of whose links are added with it, and t
 Nor does the undo know the limit. The same writes without `LIMIT` leave the same changes in the feed and the backup, and there the undo must bring A back and succeed. A new mark in the feed could tell the two apart, but would only let the undo break the other promise.
 
 So the exit code stays 0: an error means that the undo is unfinished and must be run again, and a second run names the same lists. The report no longer ends with its counts alone, but with how many lists are to be checked. `each_list_that_may_end_longer_than_it_ever_was_is_named` demands that line.
+
+## A place that the undo frees itself
+
+**This is open,** and the argument above does not cover it, as an independent test showed. The window swaps A for B in a full list. The undo deletes every B before it adds any A, and a client's add with `LIMIT` takes the place meanwhile. About 10 of 2,000 lists ended with two links. The undo names them, but `--dry-run` cannot.
+
+A block that swaps the two would keep both promises. The undo's writes are single and conditional, each on its own watch, so that was not tried. `undo_frees_place_and_exceeds_limit.py` is an expected failure.

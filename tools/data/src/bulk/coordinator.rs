@@ -178,7 +178,7 @@ impl Load<'_> {
         self.cluster.on_every_shard(begin).await?;
         eprintln!("Sending the sorted rows to the shards");
         let staged = stage(self, runs, in_flight.limit(), connect).await?;
-        room::check(&staged, connect).await?;
+        room::check(&staged, &connect.discover_nodes().await?).await?;
         define_link_types(self.cluster, &types).await?;
         before_close().await?;
 

@@ -4,7 +4,7 @@
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use indicatif::HumanBytes;
-use liana_admin::ConnectArgs;
+use liana_admin::Nodes;
 use liana_model::load::chunk;
 
 use super::staging::Staged;
@@ -61,9 +61,9 @@ fn compressed_size(rows: &[(impl AsRef<[u8]>, Bytes)]) -> usize {
 /// Returns the least room that a leader would have left.
 ///
 /// A leader that gives no figure is of an earlier release, or fails the load's own check of the nodes.
-pub async fn check(staged: &[Staged], connect: &ConnectArgs) -> Result<u64> {
+pub async fn check(staged: &[Staged], nodes: &Nodes) -> Result<u64> {
     let mut least_left = u64::MAX;
-    for report in connect.discover_nodes().await?.leaders_reports().await {
+    for report in nodes.leaders_reports().await {
         let shards = report.replicas.iter().filter_map(|replica| staged.get(usize::from(replica.shard)));
         let tables: u64 = shards.map(|it| it.table_bytes).sum();
         // A tenth more allows for the error of the estimate.

@@ -64,11 +64,13 @@ pub async fn stage(
     let mut in_flight = FuturesUnordered::new();
     // The window grows and shrinks as TCP's does in its slow start, since a command must be answered within seconds.
     let (mut window, mut bytes_in_flight, mut shrunk_at) = (8 * CHUNK_BYTES, 0, Instant::now());
-    let mut room_until_check = 0;
+    // These checks only bring a refusal forward, so a follower that is away must not end the load.
+    let nodes = connect.discover_nodes().await.ok();
+    let mut room_until_check = if nodes.is_some() { 0 } else { u64::MAX };
     loop {
-        if room_until_check == 0 && in_flight.is_empty() {
+        if let Some(nodes) = nodes.as_ref().filter(|_| room_until_check == 0 && in_flight.is_empty()) {
             let percent = 100 * progress.bar.position() / total_bytes.max(1);
-            let room = room::check(&staged, connect)
+            let room = room::check(&staged, nodes)
                 .await
                 .with_context(|| format!("after about {percent}% of the rows"))?;
             room_until_check = MIN_ROOM_BETWEEN_CHECKS.max(room / 2);

@@ -8,6 +8,8 @@ cd "$(dirname "$0")/.."
 . scripts/lib/server.sh
 profdata=${LLVM_PROFDATA:-$(rustc --print target-libdir)/../bin/llvm-profdata}
 port=${PORT:-17000}
+# Only the cores that this process may use count, or the training would describe an overload.
+cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 [ -x "$profdata" ] || { echo "error: $profdata is missing; run 'rustup component add llvm-tools'" >&2; exit 1; }
 
 build=$(realpath "${BUILD_DIR:-$scratch}")
@@ -24,7 +26,7 @@ train() {
     local fleet=("$liana" bench fleet "${traffic[@]}" --clients 256 --threads 2 --rate 5000 --warm-up 0 --seconds 5)
     start_server dev --dir "$scratch/dev" --port "$port" --regions a,b,c --threads "$3" --follower-memory 24MiB --leader-memory 32MiB
     "$liana" bench load "${graph[@]}"
-    "${run[@]}" --route --threads 2 --connections 1 --rate $((2000 * $(getconf _NPROCESSORS_ONLN) / $3)) --seconds 6
+    "${run[@]}" --route --threads 2 --connections 1 --rate $((2000 * cores / $3)) --seconds 6
     "${run[@]}" --stock-cluster commands --rate 4000 --seconds 2
     start_proxy --connect "127.0.0.1:$port" --port $((port + 900)) --socket "$socket"
     for plans in "" --plans; do

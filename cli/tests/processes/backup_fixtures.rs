@@ -12,7 +12,7 @@ use crate::backup::count;
 use crate::backup_continuous::{await_covered, now, restored_at, rfc3339};
 use crate::fixtures::{
     ISOLATED_AND_REPLACING_WRITES, WRITES_THAT_FIND_NOTHING, archive, date_back, fixture_format,
-    fixture_program, frozen_formats, load_members, send_writes, tar,
+    fixture_program, frozen_formats, load_members, send_writes, send_writes_of_format_14, tar,
 };
 use crate::harness::{Client, List, Process, TestEnv, eventually};
 
@@ -134,6 +134,9 @@ fn write_fixture_of_a_single_backup() {
     if fixture_format() >= Format::EXACT {
         send_writes(&mut db, &ISOLATED_AND_REPLACING_WRITES);
     }
+    if fixture_format() >= Format::BOUNDED {
+        send_writes_of_format_14(&mut db);
+    }
     fs::write(env.path("contents.txt"), contents(&mut db)).unwrap();
     db.write(&format!("OBJ.PUT {BRIEF} story brief TTL 2000"));
     run(&env, "backup backup");
@@ -179,6 +182,10 @@ fn write_fixture_of_a_continuous_backup() {
     }
     if fixture_format() >= Format::EXACT {
         send_writes(&mut db, &ISOLATED_AND_REPLACING_WRITES);
+        moments += &format!("{}\t{}\n", now(), contents(&mut db));
+    }
+    if fixture_format() >= Format::BOUNDED {
+        send_writes_of_format_14(&mut db);
         moments += &format!("{}\t{}\n", now(), contents(&mut db));
     }
     db.write(&format!("OBJ.PUT {BRIEF} story brief TTL 2000"));

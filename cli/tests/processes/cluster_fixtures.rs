@@ -4,7 +4,7 @@
 //! load, and region a has entries that nobody else has. So this build must apply entries of that format as its writer did.
 //! From format 11 on, it also has a bulk load, a seat that has never run, and settings for the controller.
 //! From format 12 on, that seat has a former address, and the entries that region c lacks include relayed merges.
-//! From format 13 on, its load has isolated blocks.
+//! From format 13 on, its load has isolated blocks. From format 14 on, some make objects, and caps follow clears.
 //! With the folders come a backup, and each acknowledged command with its reply. `scripts/write-fixture.sh` makes one.
 
 use std::fs;
@@ -279,6 +279,13 @@ fn episode(writer: u64, round: u64, format: Format) -> Vec<String> {
             format!("LINK.REPLACE {c} scores 2 {a} 1 first {b} 2 second"),
         ]);
         lists.extend([(c, "follows"), (d, "fans"), (b, "liked_by"), (c, "scores")]);
+    }
+    if format >= Format::BOUNDED {
+        writes.extend([
+            format!("OBJ.PUT {d} post author ISOLATED; OBJ.ADD post {d}"),
+            format!("LINK.CLEAR {d} scores"),
+            format!("LINK.ADD {d} scores {a} TIME 0 KEEP 1"),
+        ]);
     }
     let with_key = |(place, write): (usize, String)| match write.split_once("; ") {
         Some((first, rest)) => format!("{first} ONCE {a}-{place}; {rest}"),

@@ -38,12 +38,27 @@ pub fn send_writes(db: &mut Client, writes: &[&str]) {
     }
 }
 
+/// Makes the writes whose rows or marks format 14 has changed. They leave nothing under way.
+pub fn send_writes_of_format_14(db: &mut Client) {
+    let writes = [
+        "OBJ.CHECK 5 EXISTS ISOLATED; OBJ.ADD post new; OBJ.PUT 6 user author",
+        "LINK.ADD 6 follows 3 TIME 4; LINK.ADD 3 follows 5 TIME 4",
+        "LINK.ADD 6 scores 1 TIME 50",
+        "LINK.CLEAR 6 scores",
+        "LINK.ADD 6 scores 2 TIME 1 KEEP 1",
+        "LINK.ADD 8 follows 6",
+        "OBJ.PUT 8 story gone TTL 1",
+    ];
+    send_writes(db, &writes);
+    eventually("the expiry purges the link", || count(db, 8, "follows") == 0);
+}
+
 pub fn archive(kind: &str, format: Format) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/{kind}-{format}.tar.gz"))
 }
 
 pub fn frozen_formats() -> impl Iterator<Item = Format> {
-    (Format::FIRST.0..=Format::EXACT.0).map(Format)
+    (Format::FIRST.0..=Format::BOUNDED.0).map(Format)
 }
 
 /// The objects of [`unpack_expiring_objects`] that had 20 seconds to live.
@@ -177,6 +192,9 @@ fn write_fixture() {
     if fixture_format() >= Format::EXACT {
         send_writes(&mut db, &ISOLATED_AND_REPLACING_WRITES);
     }
+    if fixture_format() >= Format::BOUNDED {
+        send_writes_of_format_14(&mut db);
+    }
     let (_, _, token) = db.write("OBJ.UPDATE 2 robert");
     fs::write(env.path("commands.txt"), commands_that_read_everything(&mut db, &token)).unwrap();
     fs::write(env.path("replies.txt"), replies(&env)).unwrap();
@@ -204,6 +222,9 @@ fn commands_that_read_everything(db: &mut Client, token: &str) -> String {
             ]
             .map(String::from),
         );
+    }
+    if fixture_format() >= Format::BOUNDED {
+        commands.extend(["6 scores", "3 fans"].map(|list| format!("LINK.RANGE {list} 0 1000 FRESH")));
     }
     let info: redis::InfoDict = db.call("INFO");
     for shard in 0..info.get::<u16>("shards").unwrap() {

@@ -21,7 +21,7 @@ const SCORES: LinkType = LinkType { id: 3, inverse: None };
 const MUTES: LinkType = LinkType { id: 4, inverse: Some(5) };
 
 fn assert_frozen_in_each_format(name: &str, fill: impl Fn(&mut Transcript)) {
-    for format in [Format::FLEET, Format::STRICT, Format::EXACT] {
+    for format in [Format::FLEET, Format::STRICT, Format::EXACT, Format::BOUNDED] {
         Transcript::assert_frozen(name, format, &fill);
     }
 }

@@ -14,7 +14,7 @@ use super::transcript::Transcript;
 use super::{assert_frozen, text_of};
 
 /// Records every delivery and every trim, until no shard has anything left for another.
-fn settle(transcript: &mut Transcript, net: &mut Network) {
+pub(super) fn settle(transcript: &mut Transcript, net: &mut Network) {
     let pairs = SHARDS.map(|from| SHARDS.map(|to| (from, to))).concat();
     let mut has_moved = true;
     while std::mem::take(&mut has_moved) {
@@ -28,11 +28,17 @@ fn settle(transcript: &mut Transcript, net: &mut Network) {
     }
 }
 
+fn assert_frozen_in_each_format(name: &str, fill: impl Fn(&mut Transcript)) {
+    [Format::EXACT, Format::BOUNDED]
+        .into_iter()
+        .for_each(|format| Transcript::assert_frozen(name, format, &fill));
+}
+
 #[test]
 fn the_rows_of_isolated_blocks_and_of_the_writes_that_wait_for_them_are_frozen() {
-    Transcript::assert_frozen("isolation", Format::EXACT, |transcript| {
+    assert_frozen_in_each_format("isolation", |transcript| {
         let net = &mut Network::new();
-        net.format = Format::EXACT;
+        net.format = transcript.format;
         let [a, b, c] = net.ids();
         let sent = [
             ("a block on three shards", isolated([put(a, "1"), increment(b), follow_up_to(1, a, c)])),
@@ -55,7 +61,7 @@ fn the_rows_of_isolated_blocks_and_of_the_writes_that_wait_for_them_are_frozen()
 
 #[test]
 fn the_rows_of_a_replaced_list_and_of_a_cleared_counter_are_frozen() {
-    Transcript::assert_frozen("lists", Format::EXACT, |transcript| {
+    assert_frozen_in_each_format("lists", |transcript| {
         let shard = &mut Shard::new(0);
         let id1 = shard.some_id();
         let count = |delta| Operation::Link { id1, kind: LIKES, id2: 1, edit: LinkEdit::Increment(delta) };

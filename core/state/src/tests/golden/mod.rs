@@ -6,6 +6,7 @@
 mod format_11;
 mod format_12;
 mod format_13;
+mod format_14;
 mod rows;
 mod transcript;
 mod types;

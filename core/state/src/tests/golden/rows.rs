@@ -92,7 +92,7 @@ pub(super) fn lines_of(shard: &Shard) -> Vec<String> {
 
 #[test]
 fn the_rows_of_each_format_are_frozen() {
-    for format in (Format::FIRST.0..=Format::EXACT.0).map(Format) {
+    for format in (Format::FIRST.0..=Format::BOUNDED.0).map(Format) {
         let text: String = run(format).iter().flat_map(lines_of).collect();
         assert_frozen(&format!("rows-{format}.txt"), &text);
     }

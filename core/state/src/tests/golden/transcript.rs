@@ -2,8 +2,8 @@
 
 use super::super::isolation::network::Network;
 use super::super::*;
-use super::assert_frozen;
 use super::rows::{NOON_US, lines_of};
+use super::{assert_frozen, hex};
 
 pub trait Rows {
     fn lines(&self) -> Vec<String>;
@@ -46,6 +46,11 @@ impl Transcript {
         }
         self.text.extend(after.into_iter().filter(|line| !before.contains(line)));
         result
+    }
+
+    /// Whether any row so far has had a key that begins so.
+    pub fn has_row(&self, prefix: &[u8]) -> bool {
+        self.text.contains(&format!("\n{}", hex(prefix)))
     }
 
     pub fn apply(&mut self, title: &str, shard: &mut Shard, command: Command) -> CommandResult {

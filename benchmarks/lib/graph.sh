@@ -17,6 +17,9 @@ cache_kib=$((bytes / ${CACHE_SHARE:-4} / 1024))
 [ -z "${LEAN_LEADERS:-}" ] || follower_kib=$((cache_kib * 3 / 2)) leader_kib=$((cache_kib / 8))
 echo "The graph (${graph[*]}) has $((bytes / 1024)) KiB, and each cache has $cache_kib KiB by default."
 
+# A cache that one run's follower has saved would show the next run writes that its copy of the store lacks, which stops the shards.
+[ -z "${LOADED:-}" ] || export LIANA_SAVED_CACHE=none
+
 # start_loaded SETTINGS COMMAND... starts the cluster in $scratch/dev with that command, and gives it the graph. SETTINGS are all
 # that tells this cluster from others of the same graph.
 start_loaded() {

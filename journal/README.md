@@ -219,6 +219,8 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Splitting the store into six crates](splitting-the-store.md): what consensus may know, and why terms are still stored three ways.
 - [What the fixes to a2adec98 cost in speed](cost-of-the-fixes.md): the feed benchmark and a standalone server's writes, before and after.
 - [Three delays that break no promise](slow-but-within-the-promises.md): each was suspected of being a bug.
+- [What the fixes after 257af1e3 cost in speed](cost-of-the-later-fixes.md): a stale profile, and nothing else that we could measure.
+- [Benchmark runs, by commit](runs-by-commit.md): the build and the runs behind each published figure.
 - [Earlier benchmark figures](earlier-figures.md): the results that later runs replaced, and those that have not been repeated.
 - [Making the comparison with Redis and PostgreSQL fair](benchmark-baselines.md): how the baseline is configured, and what the load generator costs.
 - [Running the tests in one pool](one-pool-of-tests.md): where CI's time went, and what failed in the crowd.

@@ -1,6 +1,6 @@
 # A repair guessed which side of a link was right, and exited with 0
 
-**Status: fixed.**
+**Status: fixed.** Two more cases were found later: [a delete](repair-revives-link-deleted-between-recoveries.md) and [a repair](repair-deletes-link-that-it-had-repaired.md) between two recoveries.
 
 **Who found it.** Two cases were left by [the earlier fixes](repair-revives-link-whose-delete-survives.md), each with an expected failure. A reading of every branch for its evidence found the other two.
 
@@ -32,6 +32,6 @@ The third case has evidence. If an outdated copy lacks the link, and its list ha
 **Tests.** These fail with the old program, in the order of the table: `so_it_does_if_no_feed_shows_what_those_were`, `so_it_does_if_the_copy_that_has_the_delete_is_damaged_elsewhere`,
 `a_repair_brings_back_no_link_whose_delete_came_between_two_recoveries` and `a_repair_leaves_a_link_alone_if_no_recovery_explains_its_missing_side`.
 The first two had demanded an exit code of 0 together with the right link, which no program can give in both histories. They now demand the failure, the untouched link, and success after the operator's write.
-The tests that plant a difference in a store, and the disk trials, now pass `--guess`.
+The tests that plant a difference in a store now pass `--guess`, so [others](../../cli/tests/processes/repair_evidence.rs) race the default repair with clients and purges after real losses. The disk trials guess only what it leaves undecided.
 
 **Cost.** After damage, after a loss that is older than the feed, and before format 14 is finalised, the operator may need a second command, and conditional writes are refused until then. A repair may read a shard's feed since its recovery once, and holds about 30 bytes for each delete in it. No format has changed.

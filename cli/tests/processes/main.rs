@@ -63,6 +63,7 @@ mod proxy;
 mod purges;
 mod reconfigure;
 mod recover;
+mod repair_evidence;
 mod replaced_lists;
 mod roll;
 mod rust_client;

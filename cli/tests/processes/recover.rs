@@ -18,29 +18,31 @@ const RUNBOOK: &str = include_str!("../../../docs/operate/runbook.md");
 const VOTERS: [&str; 3] = ["a-leader-1", "a-leader-2", "a-leader-3"];
 /// With `--survive node`, the shards 0 and 2 (the catalog) have their voters in `a` and a learner in `b`.
 const TWO_REGIONS: &str = "--survive node --shards 2 --followers 1";
+/// A repair takes recoveries that are closer than this for those of one command.
+pub const BETWEEN_RECOVERIES: std::time::Duration = std::time::Duration::from_millis(3100);
 
 /// Starts a command that the runbook gives word for word. `values` replace its placeholders.
 #[track_caller]
-fn from_runbook(env: &TestEnv, command: &str, values: &[(&str, &str)]) -> Process {
+pub fn from_runbook(env: &TestEnv, command: &str, values: &[(&str, &str)]) -> Process {
     assert!(RUNBOOK.contains(command), "the runbook does not say: {command}");
     let command = values.iter().fold(command.to_owned(), |text, (name, value)| text.replace(name, value));
     env.spawn(&format!("{} --connect {}", command.strip_prefix("liana ").unwrap(), env.address()))
 }
 
 #[track_caller]
-fn succeeds(mut process: Process) -> String {
+pub fn succeeds(mut process: Process) -> String {
     assert!(process.wait().success());
     process.output()
 }
 
 #[track_caller]
-fn fails(mut process: Process) -> String {
+pub fn fails(mut process: Process) -> String {
     assert_eq!(process.wait().code(), Some(1));
     process.output()
 }
 
 #[track_caller]
-fn await_status(env: &TestEnv, text: &str) -> String {
+pub fn await_status(env: &TestEnv, text: &str) -> String {
     wait_for(text, || {
         let mut status = from_runbook(env, "liana status", &[]);
         assert_eq!(status.wait().success(), status.output().contains("The cluster is healthy"));
@@ -54,7 +56,7 @@ fn assessment(env: &TestEnv) -> Value {
 }
 
 /// Stops all the nodes, changes their data folders, and starts them again.
-fn replace_disks(dev: &DevCluster, nodes: &[&str], change: impl Fn(&Path)) {
+pub fn replace_disks(dev: &DevCluster, nodes: &[&str], change: impl Fn(&Path)) {
     for node in nodes {
         dev.fault(&format!("kill {node}"));
     }
@@ -70,13 +72,13 @@ fn wipe(data: &Path) {
     fs::remove_dir_all(data).unwrap();
 }
 
-fn take_disk_snapshot(data: &Path) {
+pub fn take_disk_snapshot(data: &Path) {
     assert!(
         Command::new("cp").arg("-a").arg(data).arg(data.with_extension("old")).status().unwrap().success()
     );
 }
 
-fn restore_disk_snapshot(data: &Path) {
+pub fn restore_disk_snapshot(data: &Path) {
     wipe(data);
     fs::rename(data.with_extension("old"), data).unwrap();
 }
@@ -127,7 +129,7 @@ fn a_leader_with_a_full_disk_keeps_the_evidence_of_a_loss_after_its_only_witness
 }
 
 /// Two shards with one copy each, on two leaders. Returns the cluster, some ids of each shard, and the leader of the second.
-fn start_two_lone_shards<'a>(
+pub fn start_two_lone_shards<'a>(
     env: &'a TestEnv,
     environment: &[(&str, &str)],
 ) -> (DevCluster<'a>, [Vec<u64>; 2], String) {
@@ -157,7 +159,7 @@ fn write_block(dev: &DevCluster, object: u64, other_write: String) {
 }
 
 /// Puts the leader's old disk back, once the other shard has trimmed what it could deliver again.
-fn lose_writes_since_snapshot(env: &TestEnv, dev: &DevCluster, leader: &str) {
+pub fn lose_writes_since_snapshot(env: &TestEnv, dev: &DevCluster, leader: &str) {
     std::thread::sleep(std::time::Duration::from_secs(2));
     replace_disks(dev, &[leader], restore_disk_snapshot);
     await_status(env, ": lost, because");
@@ -300,19 +302,16 @@ fn a_recovery_lists_the_blocks_of_which_only_inverse_links_survive_or_says_that_
 }
 
 /// One of `others`, whose links with `id` are ordered by the shard of `id`, or else by its own.
-fn partner(id: u64, others: &[u64], is_ordered_by_id: bool) -> u64 {
+pub fn partner(id: u64, others: &[u64], is_ordered_by_id: bool) -> u64 {
     *others
         .iter()
         .find(|&&other| (Topology::ordering_id_first(id, other).0 == id) == is_ordered_by_id)
         .unwrap()
 }
 
-/// One shard loses six deletes and six adds, of which it orders half. `between` runs after its own recovery, and before that of both.
+/// One shard loses six deletes and six adds, of which it orders half. `after_first` runs after the first of the recoveries.
 /// Returns the counts of both sides after the repair, for the deleted links and then for the added ones.
-fn repair_after_both_are_recovered(
-    is_recovered_alone_first: bool,
-    between: fn(&mut Client, u64),
-) -> Vec<[u64; 2]> {
+fn repair_after_both_are_recovered(recoveries: &[&str], after_first: fn(&mut Client, u64)) -> Vec<[u64; 2]> {
     let env = TestEnv::new();
     let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[]);
     dev.client("a").call::<()>("LINK.DEFINE likes INVERSE liked_by");
@@ -323,33 +322,50 @@ fn repair_after_both_are_recovered(
     (0..6).for_each(|n| _ = dev.client("a").write_with_retries(&format!("LINK.DEL {}", link(n))));
     (6..12).for_each(|n| _ = dev.client("a").write(&format!("LINK.ADD {}", link(n))));
     lose_writes_since_snapshot(&env, &dev, &leader);
-    let recover = |command| {
-        succeeds(from_runbook(&env, command, &[]));
+    for (n, flags) in recoveries.iter().enumerate() {
+        if n > 0 {
+            std::thread::sleep(BETWEEN_RECOVERIES);
+        }
+        env.run(&format!("recover {flags} --accept-loss --connect {}", env.address()));
         await_status(&env, "The cluster is healthy");
-    };
-    if is_recovered_alone_first {
-        recover("liana recover --all --accept-loss");
-        lost[..6].iter().for_each(|&id| between(&mut dev.client("a"), id));
+        if n == 0 {
+            lost[..6].iter().for_each(|&id| after_first(&mut dev.client("a"), id));
+        }
     }
-    recover("liana recover --restored --all --accept-loss");
-    succeeds(from_runbook(&env, "liana check --repair", &[]));
+    let mut repair = from_runbook(&env, "liana check --repair", &[]);
+    let has_passed = repair.wait().success();
     let mut db = dev.client("a");
     let mut count = |side| db.call::<List>(&format!("LINK.GET {side} FRESH")).2.len() as u64;
-    (0..12).map(|n| [link(n), format!("{} liked_by {}", lost[n], fan(n))].map(&mut count)).collect()
+    let counts = Vec::from_iter(
+        (0..12).map(|n| [link(n), format!("{} liked_by {}", lost[n], fan(n))].map(&mut count)),
+    );
+    let left = counts.iter().filter(|[first, second]| first != second).count();
+    assert_eq!((has_passed, repair.output().matches("undecided: ").count()), (left == 0, left));
+    counts
 }
 
+/// After separate recoveries, the shard that has an add may have lost its delete, of which the other would show nothing.
 #[test]
 fn a_repair_keeps_a_link_deleted_although_both_of_its_shards_have_been_recovered() {
-    for is_recovered_alone_first in [true, false] {
-        let counts = repair_after_both_are_recovered(is_recovered_alone_first, |_, _| {});
-        assert_eq!(counts, [[[0, 0]; 6], [[1, 1]; 6]].concat(), "{is_recovered_alone_first}");
+    for (recoveries, added) in [(&["--restored --all"][..], [1, 1]), (&["--all", "--restored --all"], [1, 0])]
+    {
+        let counts = repair_after_both_are_recovered(recoveries, |_, _| {});
+        assert_eq!(counts, [[[0, 0]; 6], [added; 6]].concat(), "{recoveries:?}");
     }
 }
 
+/// In the last case, the second recovery empties the feed, which alone shows that no repair has written the link.
 #[test]
 fn so_it_does_if_the_links_list_has_been_written_since() {
     let like = |db: &mut Client, id| _ = db.write_with_retries(&format!("LINK.ADD {id} liked_by 7"));
-    assert_eq!(repair_after_both_are_recovered(true, like), [[[0, 0]; 6], [[1, 1]; 6]].concat());
+    for (recoveries, deleted, added) in [
+        (&["--restored --all"][..], [0, 0], [1, 1]),
+        (&["--all", "--restored --shard 0"], [0, 0], [1, 0]),
+        (&["--all", "--restored --all"], [0, 1], [1, 0]),
+    ] {
+        let counts = repair_after_both_are_recovered(recoveries, like);
+        assert_eq!(counts, [[deleted; 6], [added; 6]].concat(), "{recoveries:?}");
+    }
 }
 
 #[test]
@@ -536,7 +552,7 @@ fn a_repair_repeats_a_delete_that_the_second_of_two_recoveries_has_lost() {
     assert!(dev.client("a").call::<List>(&format!("LINK.GET {link} FRESH")).2.is_empty());
 }
 
-fn lose_write_and_recover(env: &TestEnv, dev: &DevCluster, leader: &str, write: &str) {
+pub fn lose_write_and_recover(env: &TestEnv, dev: &DevCluster, leader: &str, write: &str) {
     replace_disks(dev, &[leader], take_disk_snapshot);
     dev.client("a").write_with_retries(write);
     lose_writes_since_snapshot(env, dev, leader);
@@ -555,8 +571,13 @@ fn a_repair_brings_back_no_link_whose_delete_came_between_two_recoveries() {
     let added = partner(first[0], &Vec::from_iter(second.iter().copied().filter(|&id| id != deleted)), true);
     dev.client("a").write(&format!("LINK.ADD {} likes {deleted}", first[0]));
     lose_write_and_recover(&env, &dev, &leader, &format!("LINK.ADD {} likes {added}", first[0]));
+    std::thread::sleep(BETWEEN_RECOVERIES);
     lose_write_and_recover(&env, &dev, &other_leader, &format!("LINK.DEL {} likes {deleted}", first[0]));
-    succeeds(from_runbook(&env, "liana check --repair", &[]));
+    // A lost delete of the added link would have left the same two shards.
+    let output = fails(from_runbook(&env, "liana check --repair", &[]));
+    let undecided = Vec::from_iter(output.lines().filter(|line| line.starts_with("undecided: ")));
+    assert!(matches!(undecided[..], [line] if line.contains(&format!("likes, {added})"))), "{output}");
+    succeeds(from_runbook(&env, "liana check --repair --guess", &[]));
     let (_, _, links): List = dev.client("a").call(&format!("LINK.RANGE {} likes 0 9 FRESH", first[0]));
     assert_eq!(Vec::from_iter(links.iter().map(|link| link.0)), [added]);
 }
@@ -576,11 +597,19 @@ fn a_repair_deletes_no_link_whose_add_came_between_two_recoveries() {
         lose_writes_since_snapshot(&env, &dev, leader);
         succeeds(from_runbook(&env, "liana recover --all --accept-loss", &[]));
         await_status(&env, "The cluster is healthy");
+        std::thread::sleep(BETWEEN_RECOVERIES);
     }
-    succeeds(from_runbook(&env, "liana check --repair", &[]));
-    for n in 0..12 {
-        assert_eq!(dev.client("a").call::<List>(&format!("LINK.GET {} FRESH", link(n))).1, 1, "{n}");
-    }
+    // Lost deletes of the first six would have left the same two shards.
+    let output = fails(from_runbook(&env, "liana check --repair", &[]));
+    assert_eq!(
+        ["undecided: ", "inverse repaired: "].map(|it| output.matches(it).count()),
+        [6, 6],
+        "{output}"
+    );
+    let count = |n| dev.client("a").call::<List>(&format!("LINK.GET {} FRESH", link(n))).1;
+    assert_eq!(Vec::from_iter((0..12).map(count)), [[0; 6], [1; 6]].concat());
+    succeeds(from_runbook(&env, "liana check --repair --guess", &[]));
+    assert_eq!(Vec::from_iter((0..12).map(count)), [1; 12]);
 }
 
 #[test]

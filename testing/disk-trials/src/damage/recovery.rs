@@ -147,7 +147,13 @@ pub fn accept_losses(
             loader.ledger.record_unacknowledged(other, *found);
         }
     }
-    let repair = cluster.run_connected("check --repair --guess")?;
-    cluster.trial.note(format!("{}{}", repair.stdout, repair.stderr));
+    // As the runbook says, only the links that the repair leaves undecided are guessed.
+    for command in ["check --repair", "check --repair --guess"] {
+        let repair = cluster.run_connected(command)?;
+        cluster.trial.note(format!("{command}: {}{}", repair.stdout, repair.stderr));
+        if !repair.stdout.contains("undecided: ") {
+            break;
+        }
+    }
     Ok(if lost.is_empty() { RecoveryOutcome::RecoveredWhole } else { RecoveryOutcome::RecoveredWithLoss })
 }

@@ -20,6 +20,9 @@ use super::partial_blocks::page;
 use crate::reconfigure::session::Session;
 
 const CONCURRENT_QUESTIONS: usize = 64;
+/// One command stops all its shards before it recovers any, but nothing records which those were. So recoveries count as one while
+/// they follow each other within this time, which is too short to serve, go back to old disks, restart and be recovered.
+const LONGEST_PAUSE_US: u64 = 3_000_000;
 
 /// A repair of all links that has begun.
 pub struct LinkRepair {
@@ -107,6 +110,14 @@ impl Recoveries {
     /// The shard's history, if a recovery has begun it.
     pub fn history(&self, shard: ShardId) -> HistoryId {
         self.histories.get(&shard).copied().unwrap_or_default()
+    }
+
+    /// Whether the last recovery of `shard` may have lost writes that came after the last recovery of `other`.
+    pub fn is_recovered_after(&self, shard: ShardId, other: ShardId) -> bool {
+        let [from, to] = [other, shard].map(|shard| self.history(shard).began_us());
+        let times = self.histories.values().map(|history| history.began_us());
+        let between = BTreeSet::from_iter(times.filter(|time| (from..=to).contains(time)));
+        between.iter().zip(between.iter().skip(1)).any(|(earlier, later)| later - earlier > LONGEST_PAUSE_US)
     }
 
     /// The shard that holds the id.

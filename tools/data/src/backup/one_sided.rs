@@ -21,8 +21,8 @@ use crate::check::{LinkPair, check_inverses, check_suspects};
 use crate::cluster::{Cluster, ReadView};
 use crate::progress::Progress;
 
-const REPAIR_ADVICE: &str =
-    "the links have not been shown to agree with their inverses; first run: liana check --repair";
+const REPAIR_ADVICE: &str = "the links have not been shown to agree with their inverses; first run `liana check --repair`, and if that \
+     leaves links undecided, add or delete each, or run it again with --guess";
 const CONCURRENT_IDS: usize = 16;
 
 /// The copy may lack a link. All links agree now, so one that begins after this will not.

@@ -55,8 +55,8 @@ pub async fn delivered_since(
     Ok(Some(links))
 }
 
-/// The sides that the shard has deleted in its present history. Returns `None` if the feed does not have all of that.
-pub async fn deleted_since_recovery(
+/// The sides that the shard has set or deleted in its present history. Returns `None` if the feed does not have all of that.
+pub async fn changed_since_recovery(
     cluster: &Cluster,
     shard: Shard,
     recoveries: &Recoveries,
@@ -66,7 +66,7 @@ pub async fn deleted_since_recovery(
     let (start, mut links) = (recoveries.history(shard).began_us() + 1, HashSet::new());
     let visit = |entries: Vec<FeedEntry>, _| {
         links.extend(entries.into_iter().filter_map(|entry| match entry.change {
-            FeedChange::Unlink { list, id2 } => Some((list, id2)),
+            FeedChange::Link { list, id2, .. } | FeedChange::Unlink { list, id2 } => Some((list, id2)),
             _ => None,
         }))
     };

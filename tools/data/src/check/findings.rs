@@ -80,7 +80,7 @@ impl<'p> Findings<'p> {
         if self.undecided.get() > 0 {
             println!(
                 "Links that were left as they are, since nothing shows which side is right: {}\n\
-                 Decide each with LINK.ADD or LINK.DEL, and run this again. With --guess, it takes the likelier side of the rest.",
+                 Decide each with LINK.DEL, or LINK.ADD with the TIME and DATA to keep, and run this again. With --guess, it takes the likelier side of the rest.",
                 self.undecided.get()
             );
         }

@@ -2,6 +2,9 @@
 //!
 //! A side is deleted or overwritten only on proof that the other has a later write of the link. A missing side also needs that proof,
 //! unless its shard alone has been recovered, and nothing shows a loss of the other. Any other link stays undecided.
+//!
+//! The recovered copies show only which side was the later at the first recovery. If the shard of that side has been recovered after
+//! the other, it may have lost a later write. It then prevails only where the outdated side shows that there was none.
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -16,7 +19,7 @@ use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::survivor::{Outdated, Survivor};
 use redis::{Value, cmd};
 
-use super::feed_changes::{Side, deleted_since_recovery, delivered_since};
+use super::feed_changes::{Side, changed_since_recovery, delivered_since};
 use super::matcher::LinkPair;
 use crate::cluster::{Cluster, Shard};
 
@@ -35,8 +38,8 @@ pub struct Survivors {
     catalog: Catalog,
     /// By the shard that orders a link, and the other.
     evidence: RefCell<HashMap<[Shard; 2], Evidence>>,
-    /// What each shard has deleted since its recovery, if its feed shows that.
-    deleted: RefCell<HashMap<Shard, Option<HashSet<Side>>>>,
+    /// What each shard has changed since its recovery, if its feed shows that.
+    changed: RefCell<HashMap<Shard, Option<HashSet<Side>>>>,
 }
 
 enum Evidence {
@@ -58,7 +61,7 @@ impl Survivors {
             before_scan: Recoveries::fetch(&cluster.client).await?,
             catalog,
             evidence: RefCell::default(),
-            deleted: RefCell::default(),
+            changed: RefCell::default(),
         })
     }
 
@@ -77,13 +80,12 @@ impl Survivors {
             stream::iter(unknown).map(gather).buffer_unordered(CONCURRENT_QUESTIONS).try_collect().await?;
         self.evidence.borrow_mut().extend(found);
 
-        let mut unread =
-            BTreeSet::from_iter(links.iter().filter_map(|link| self.may_have_deleted(link, now)));
-        unread.retain(|shard| !self.deleted.borrow().contains_key(shard));
-        let read = async |shard| anyhow::Ok((shard, deleted_since_recovery(cluster, shard, now).await?));
+        let mut unread = BTreeSet::from_iter(links.iter().filter_map(|link| self.feed_to_read(link, now)));
+        unread.retain(|shard| !self.changed.borrow().contains_key(shard));
+        let read = async |shard| anyhow::Ok((shard, changed_since_recovery(cluster, shard, now).await?));
         let found: Vec<_> =
             stream::iter(unread).map(read).buffer_unordered(CONCURRENT_QUESTIONS).try_collect().await?;
-        self.deleted.borrow_mut().extend(found);
+        self.changed.borrow_mut().extend(found);
 
         let decide = async |link: &Difference<'p>| {
             let version = match self.outdated_side(link, now).filter(|&side| link.has_link[side]) {
@@ -107,14 +109,11 @@ impl Survivors {
 
     /// `version` is that of the link on its [outdated side](Self::outdated_side), or 0.
     fn right_side(&self, link: &Difference, version: Version, now: &Recoveries) -> Option<usize> {
-        let Difference { pair, has_link, list_versions } = *link;
+        let Difference { pair, has_link, .. } = *link;
         let (ordering, receiving) = (pair.ordering_side(), 1 - pair.ordering_side());
         let unrecovered = self.unrecovered_side(pair, now);
         let if_unrecovered = |side| unrecovered.filter(|&it| it == side);
-        // After its only recovery, a shard has had every write of its links.
-        let has_all_since = |side: usize, end: &ShardPosition| {
-            now.history(now.shard_of(pair.0[side].0)).recoveries_since(end.history) <= 1
-        };
+        let shard = |side: usize| now.shard_of(pair.0[side].0);
         // A link that only the unrecovered shard has, although the other has lost no write of it, may be a delete that was lost unnoticed.
         // Evidence of such a loss saves links, but deletes none.
         let despite_receiver = Some(ordering).filter(|_| has_link[ordering]);
@@ -123,7 +122,7 @@ impl Survivors {
             Evidence::ReceiverIsIntact => if_unrecovered(ordering),
             Evidence::NothingLost => despite_receiver,
             Evidence::Lost(end, _) if version > end.version => {
-                Some(ordering).filter(|_| has_all_since(ordering, end))
+                Some(ordering).filter(|_| has_all_since(shard(ordering), end, now))
             }
             Evidence::Lost(_, changed) => match changed.get(&self.side(pair, receiving)?) {
                 None => despite_receiver,
@@ -132,18 +131,19 @@ impl Survivors {
             },
             Evidence::Outdated(copy, end) => {
                 let side = if copy.is_ordering { ordering } else { receiving };
+                let has_all = has_all_since(shard(side), end, now);
                 if version > copy.end {
-                    Some(side).filter(|_| version > end.version && has_all_since(side, end))
-                } else if has_link[side] || list_versions[side] <= copy.end {
-                    Some(1 - side)
-                } else if self.deleted.borrow()[&now.shard_of(pair.0[side].0)]
-                    .as_ref()?
-                    .contains(&self.side(pair, side)?)
-                {
-                    Some(side)
-                } else {
-                    Some(1 - side).filter(|_| has_all_since(side, end))
+                    return Some(side).filter(|_| version > end.version && has_all);
                 }
+                if let Some(shard) = self.feed_to_read(link, now) {
+                    if self.changed.borrow()[&shard].as_ref()?.contains(&self.side(pair, side)?) {
+                        return Some(side);
+                    } else if !has_all {
+                        return None;
+                    }
+                }
+                // A delete leaves no trace on a side that is missing already.
+                Some(1 - side).filter(|_| has_link[side] || other_has_all_since(pair, side, end, now))
             }
         })
     }
@@ -159,11 +159,16 @@ impl Survivors {
         })
     }
 
-    /// The shard of an outdated copy, if that lacks the link, and has written its list since. The other may have lost that write.
-    fn may_have_deleted(&self, link: &Difference, now: &Recoveries) -> Option<Shard> {
-        let side = self.outdated_side(link, now).filter(|&side| !link.has_link[side])?;
-        let is_written = |evidence: &Evidence| matches!(evidence, Evidence::Outdated(copy, _) if link.list_versions[side] > copy.end);
-        self.with_evidence(link.pair, now, is_written).then(|| now.shard_of(link.pair.0[side].0))
+    /// The shard of an outdated copy, if it has written the list since, and only its feed shows whether that has changed the link.
+    /// A delete leaves no version, and a repair's add keeps the old one.
+    fn feed_to_read(&self, link: &Difference, now: &Recoveries) -> Option<Shard> {
+        let side = self.outdated_side(link, now)?;
+        let is_needed = |evidence: &Evidence| {
+            let Evidence::Outdated(copy, end) = evidence else { return false };
+            link.list_versions[side] > copy.end
+                && !(link.has_link[side] && other_has_all_since(link.pair, side, end, now))
+        };
+        self.with_evidence(link.pair, now, is_needed).then(|| now.shard_of(link.pair.0[side].0))
     }
 
     fn with_evidence<T>(&self, pair: &LinkPair, now: &Recoveries, look: impl FnOnce(&Evidence) -> T) -> T {
@@ -181,6 +186,22 @@ impl Survivors {
         let kind = self.catalog.find(lists[side].1.as_bytes())?;
         Some((Key::list(lists[side].0, kind.id), lists[1 - side].0))
     }
+}
+
+/// After its only recovery, from a copy that ended at `end`, a shard has had every write of its links.
+fn has_all_since(shard: Shard, end: &ShardPosition, now: &Recoveries) -> bool {
+    now.history(shard).recoveries_since(end.history) <= 1
+}
+
+/// Whether the link's other shard has had every write since this side's was first recovered, from a copy that ended at `end`.
+fn other_has_all_since(
+    LinkPair(lists): &LinkPair,
+    side: usize,
+    end: &ShardPosition,
+    now: &Recoveries,
+) -> bool {
+    let [own, other] = [side, 1 - side].map(|side| now.shard_of(lists[side].0));
+    has_all_since(own, end, now) && !now.is_recovered_after(other, own)
 }
 
 /// The shard that orders the link, and the one that receives its writes.

@@ -16,7 +16,7 @@ SLOW_TESTS += whoever_fails_during_a_change
 # These tests mount file systems, and fail without root. Outside CI, another user's run leaves them out, and says so.
 ROOT_TESTS := across_machines a_real_file_system_that_fills_up deletes_make_room_on_a_disk a_compaction_that_has_run_out_of_space
 ROOT_TESTS += a_compaction_leaves_the_last deletes_free_space_although deleting_a_quarter_frees_it a_store_whose_buffers_have_grown_takes a_block_that_would_fill
-ROOT_TESTS += disk_failures::a_bulk_load
+ROOT_TESTS += disk_failures::a_bulk_load a_plan_that_fills_the_temporary_folder
 LEFT_OUT := $(if $(or $(CI),$(filter 0,$(shell id -u))),,$(ROOT_TESTS))
 
 export PATH := $(PATH):$(HOME)/.cargo/bin

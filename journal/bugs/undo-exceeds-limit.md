@@ -30,4 +30,19 @@ So the exit code stays 0: an error means that the undo is unfinished and must be
 
 **This is open,** and the argument above does not cover it, as an independent test showed. The window swaps A for B in a full list. The undo deletes every B before it adds any A, and a client's add with `LIMIT` takes the place meanwhile. About 10 of 2,000 lists ended with two links. The undo names them, but `--dry-run` cannot.
 
-A block that swaps the two would keep both promises. The undo's writes are single and conditional, each on its own watch, so that was not tried. `undo_frees_place_and_exceeds_limit.py` is an expected failure.
+`undo_frees_place_and_exceeds_limit.py` is an expected failure.
+
+**An attempt that failed: add first, and delete afterwards.** No place is then ever free, and that script passes. But a reader that polled 20 of the lists shows the price. One run of each:
+
+| Order | Lists that end with two links, of 2,000 | Lists that were read with two during the undo, of 20 |
+|---|---|---|
+| Deletes first, as now | 11 | 0 |
+| Adds first | 0 | 20 |
+
+Every swapped list would pass its limit with no race at all, and stay so if the undo stopped. That is worse, so it was taken back.
+
+**Why a fix needs a new format.** A full list must never have one link fewer, or a client takes the place, nor one more. So the delete and the add must be one step, which only a block or a `LINK.REPLACE` is. Neither can hold a watch in format 13 or 14: `WATCHED` is an operation around a single write, and a leader refuses a block with `IFLINK`.
+A block's own conditions see only whether a link exists. They pass although a client has just written B again, or has deleted the absent A, and the block would then destroy that acknowledged write.
+Nor does it help to add A with a `LIMIT` of the list's length: that takes no watch either, and would keep links out of lists that have no limit.
+
+To send each list's delete and add together would shorten the race, but not end it. A new format would need watches among a block's conditions.

@@ -1,16 +1,17 @@
 //! `liana undo`.
 
 use std::fs;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 
 use liana_model::cluster::Topology;
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 
 use crate::backup::count;
 use crate::backup_continuous::{await_covered, now, rfc3339, start_backup};
 use crate::backup_races::time_left;
+use crate::disk_failures::Volume;
 use crate::harness::{
-    Client, List, TIMEOUT, TestEnv, editing_proxy, eventually, peak_mebibytes, shift_clock,
+    Client, List, Process, TIMEOUT, TestEnv, editing_proxy, eventually, peak_mebibytes, shift_clock,
 };
 use crate::import_keys::{COLLIDING_USERS, assert_first_keeps_its_id, import_user};
 
@@ -785,7 +786,7 @@ fn peak_of_undo(fill: impl FnOnce(&mut Client)) -> u64 {
     db.write_all((0..LARGE_OBJECTS).map(|id| format!("OBJ.PURGE {id}")));
     let to = now();
     await_covered(&env, "place", to);
-    let (tell, has_planned) = std::sync::mpsc::channel();
+    let (tell, has_planned) = mpsc::channel();
     let hold = move |commands: String| {
         if commands.contains("SHARD.WATCH") {
             tell.send(()).map_or(commands, |()| String::new())
@@ -844,4 +845,90 @@ fn an_undo_that_stops_after_its_write_leaves_no_link_of_an_id_that_was_purged_ju
     env.run(&undo(from, to, &env.address()));
     assert_eq!(count(&mut db, 1, "follows"), 0, "a second run deletes it");
     assert_eq!(left, 0, "the defect: a purged id has its link back");
+}
+
+#[test]
+fn a_signal_stops_an_undo_only_once_it_has_deleted_a_link_of_an_id_that_was_purged_just_before() {
+    for signal in [Signal::INT, Signal::TERM] {
+        let env = TestEnv::new();
+        let _server = env.serve("");
+        let mut db = Client::connect(&env.address());
+        db.call::<()>("LINK.DEFINE follows INVERSE fans");
+        let ids @ [purged, _] = [1, 3];
+        db.write_all(ids.map(|id| format!("LINK.ADD {id} follows 2")));
+        let (_backup, from) = (start_backup(&env, ""), now());
+        db.write_all(ids.map(|id| format!("LINK.DEL {id} follows 2")));
+        let to = now();
+        await_covered(&env, "place", to);
+
+        let (mut undo, release) = undo_held_at_first_write(&env, from, to);
+        db.write(&format!("OBJ.PURGE {purged}"));
+        kill_process(undo.pid(), signal).unwrap();
+        eventually("the undo has noticed the signal", || undo.output().contains("nterrupted"));
+        drop(release);
+        assert_eq!(undo.wait().code(), Some(1));
+        let counts = ids.map(|id| db.call::<(u64, u64)>(&format!("LINK.COUNT {id} follows FRESH")).1);
+        assert_eq!(counts, [0, 1]);
+        assert!(undo.output().contains("run it again: interrupted"), "{}", undo.output());
+    }
+}
+
+#[test]
+fn a_second_signal_stops_an_undo_whose_write_is_not_answered() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE likes");
+    db.write("LINK.ADD 1 likes 2");
+    let (_backup, from) = (start_backup(&env, ""), now());
+    db.write("LINK.DEL 1 likes 2");
+    let to = now();
+    await_covered(&env, "place", to);
+
+    let (mut undo, _release) = undo_held_at_first_write(&env, from, to);
+    kill_process(undo.pid(), Signal::INT).unwrap();
+    eventually("the undo has noticed the signal", || undo.output().contains("nterrupted"));
+    kill_process(undo.pid(), Signal::INT).unwrap();
+    assert_eq!(undo.wait().code(), Some(1));
+    assert!(undo.output().contains("interrupted again"), "{}", undo.output());
+}
+
+/// The write goes on once the sender is dropped.
+fn undo_held_at_first_write(env: &TestEnv, from: u64, to: u64) -> (Process, mpsc::Sender<()>) {
+    let ((tell, is_held), (release, released)) = (mpsc::channel(), mpsc::channel());
+    let hold = move |commands: String| {
+        if commands.contains("WATCHED") {
+            _ = tell.send(());
+            _ = released.recv();
+        }
+        commands
+    };
+    let undo = env.spawn(&undo(from, to, &editing_proxy(env.address(), hold, |replies| replies)));
+    is_held.recv_timeout(TIMEOUT).unwrap();
+    (undo, release)
+}
+
+#[test]
+fn a_plan_that_fills_the_temporary_folder_says_that_nothing_was_changed() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    (0..48).for_each(|id| db.put_a_megabyte(id, "x"));
+    let (_backup, from) = (start_backup(&env, "--rate 1GiB"), now());
+    db.write_all((0..48).map(|id| format!("OBJ.DEL {id}")));
+    let to = now();
+    await_covered(&env, "place", to);
+
+    // The copy of the backup is compressed, and fits.
+    let volume = Volume(env.path("temporary"));
+    fs::create_dir(&volume.0).unwrap();
+    volume.mount("size=8m");
+    let mut undo = env.spawn_with(&undo(from, to, &env.address()), &[("TMPDIR", volume.0.to_str().unwrap())]);
+    assert_eq!(undo.wait().code(), Some(1));
+    assert!(
+        undo.output().contains("nothing was changed: cannot write a temporary file"),
+        "{}",
+        undo.output()
+    );
+    assert!((0..48).all(|id| db.data(format!("{id} FRESH")).is_none()));
 }

@@ -129,7 +129,8 @@ pub async fn end_interrupted(cluster: &Cluster) -> Result<&'static str> {
     }
 }
 
-/// Set once a load handles SIGINT and SIGTERM. Nothing else may then end the process, since the load must open the cluster first.
+/// Set once a load or an undo handles SIGINT and SIGTERM. Nothing else may then end the process, since a load must open the cluster
+/// first, and an undo may have links to delete again.
 pub static HANDLES_SIGNALS: AtomicBool = AtomicBool::new(false);
 
 async fn unless_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {

@@ -8,11 +8,12 @@
 //! 3. Its own write is refused if the watch has ended.
 //!
 //! A purge ends no watch of a link that it does not find, and may run on another shard. So the command then reads the feeds
-//! once more, and deletes again each link that it has brought back to such a list.
+//! once more, and deletes again each link that it has brought back to such a list. A signal waits for that.
 
 mod cached_file;
 mod expiring_links;
 mod feeds;
+mod interruption;
 mod items;
 mod plan;
 mod stash;
@@ -33,6 +34,7 @@ use redis::{Cmd, Value, cmd};
 use tokio::sync::Semaphore;
 
 use self::feeds::{Feeds, WRITTEN_SINCE_UNKNOWN};
+use self::interruption::Interruption;
 use self::plan::{Earlier, Plan, Planned, Stage, Verdict};
 use self::window::Window;
 use super::archive::{Full, damaged};
@@ -55,6 +57,7 @@ const IN_FLIGHT: usize = 4096;
 const BYTES_IN_FLIGHT: usize = 6 << 20;
 const GROUP_BYTES: usize = 8 * BYTES_IN_FLIGHT;
 const PURGE_POLL: Duration = Duration::from_millis(500);
+const UNCHANGED: &str = "nothing was changed";
 
 /// The arguments of `liana undo`.
 #[derive(clap::Args)]
@@ -94,20 +97,20 @@ pub fn run(Args { place, from, to, kind, keep_erased, dry_run, inexact, connect 
     ensure!(from < to, "--from must be before --to");
     let erased = keep_erased.as_deref().map(read_ids).transpose()?.unwrap_or_default();
     connect.run_on_every_shard(async |client| {
-        let (cluster, temporary) = (&Cluster::new(client).await?, Scratch::new(None)?);
+        let (cluster, temporary) = (&Cluster::new(client).await?, Scratch::new(None).context(UNCHANGED)?);
         eprintln!("Reading the backup in {place}");
         let read = read_history(cluster, &place, (from, to), temporary.path()).await;
-        let (history, feeds, window) = read.context("nothing was changed")?;
-        let plan = Plan::new(&history, window, kind.as_deref(), erased)?;
-        inexact
-            .check(&plan.guesses()?, from, "Choose another --from or --type")
-            .context("nothing was changed")?;
+        let (history, feeds, window) = read.context(UNCHANGED)?;
+        let plan = Plan::new(&history, window, kind.as_deref(), erased).context(UNCHANGED)?;
+        let guesses = plan.guesses().context(UNCHANGED)?;
+        inexact.check(&guesses, from, "Choose another --from or --type").context(UNCHANGED)?;
         let mut undo = Undo { cluster, feeds, plan };
         drop((history, temporary));
-        if !dry_run {
-            undo.write_all().await.context("the undo has stopped; run it again")?;
+        if dry_run {
+            return undo.report(true).context(UNCHANGED);
         }
-        undo.report(dry_run)
+        undo.write_all().await.context("the undo has stopped; run it again")?;
+        undo.report(false)
     })
 }
 
@@ -200,13 +203,22 @@ impl Undo<'_> {
         let progress = Progress::new(self.to_do(self.plan.items.keys(), |_, _| true)?.len() as u64);
         for stage in [Stage::Objects, Stage::Unlinks, Stage::Links] {
             let waiting = self.to_do(self.plan.items.keys(), |item, planned| planned.stage(item) == stage)?;
-            self.write_in_groups(waiting, &progress).await?;
+            let interruption = (stage == Stage::Links).then(Interruption::defer).transpose()?;
+            let must_stop = || interruption.as_ref().is_some_and(Interruption::is_asked);
+            self.write_in_groups(waiting, &progress, must_stop).await?;
+            ensure!(!must_stop(), "interrupted");
         }
         ensure!(!self.plan.has_missed_expiry, "a TTL that was set in the window has run out meanwhile");
         Ok(())
     }
 
-    async fn write_in_groups(&mut self, mut waiting: Vec<Item>, progress: &Progress) -> Result<()> {
+    /// Once it must stop, it only deletes again the links that it should not have brought back.
+    async fn write_in_groups(
+        &mut self,
+        mut waiting: Vec<Item>,
+        progress: &Progress,
+        must_stop: impl Fn() -> bool,
+    ) -> Result<()> {
         // Neighbouring items lie on one shard, which would otherwise take a whole group.
         rand::seq::SliceRandom::shuffle(&mut waiting[..], &mut rand::rng());
         let mut size = GROUP;
@@ -233,6 +245,13 @@ impl Undo<'_> {
                 );
             }
             waiting.extend(group);
+            if must_stop() {
+                // The plan is slow to read in any other order.
+                waiting.sort_unstable();
+                let is_to_erase =
+                    |item, it: &Planned| !matches!(self.plan.verdict(item, it), Ok(Verdict::Undo));
+                waiting = self.to_do(waiting.into_iter(), is_to_erase)?;
+            }
         }
         Ok(())
     }

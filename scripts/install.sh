@@ -120,6 +120,7 @@ s3)
     ;;
 defects)
     has ip || install iproute2 iproute2 iproute iproute2mac
+    has redis-cli || install redis-cli redis-tools redis redis
     "$0" postgres
     "$0" node
     "$0" go

@@ -218,6 +218,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Making the code readable by a stranger](readable-code.md): the layout, four readings by newcomers, import cycles, and a target that we missed.
 - [Splitting the store into six crates](splitting-the-store.md): what consensus may know, and why terms are still stored three ways.
 - [What the fixes to a2adec98 cost in speed](cost-of-the-fixes.md): the feed benchmark and a standalone server's writes, before and after.
+- [The long checks of 59f742d9](final-check.md): what ran and at what load, each failure and its cause, and what did not run.
 - [Three delays that break no promise](slow-but-within-the-promises.md): each was suspected of being a bug.
 - [What the fixes after 257af1e3 cost in speed](cost-of-the-later-fixes.md): a stale profile, and nothing else that we could measure.
 - [Benchmark runs, by commit](runs-by-commit.md): the build and the runs behind each published figure.

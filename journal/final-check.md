@@ -16,6 +16,7 @@ Each [profile](../testing/promises) had two cores, but for `five`. Until the mar
 | `upgrade`, from 1d5d46e6 with a rollback | 748170 | `liana status` took 31 to 51 s to be healthy after four faults, because reads were late. Its cores were saturated. With the same seed on two cores of its own it took at most 7 s, and every check passed. |
 | `warm` | 866824 | One write with a forged token got `UNKNOWN` from a proxy, and not `ERR`. Its first attempt had no answer while a follower restarted, and the proxy lets no later error speak for such an attempt. The check is stricter than that, and is not corrected. |
 | `copies` | 949536 | G11 failed once, by [a known mistake of the checker](bugs/checker-credits-deletion-to-wrong-write.md). It credited a deletion to a delete with `IFVERSION` that had ended in `UNKNOWN` 99 s earlier. The deletion is dated 62 ms after a delete without a condition was sent, whose connection broke. |
+| `keys` | 319126 | K1 and K2 failed twice. The check expects `liana follow` to exit at a collision, but since 706c6baf it leaves out the second key's rows and goes on, as its guide says. The first key kept its object each time. The check is not corrected. |
 | `isolation`, `archive`, `bulk`, `loss` | 555776, 774585, 31827, 841700 | Passed |
 | `moments`, `everyday-power`, `relay`, `churn` | 843347, 605225, 882547, 594509 | Passed |
 
@@ -49,7 +50,7 @@ Some hold only because the manual admits their case. Of those, [a restored count
 ## Not run
 
 - The profiles `wide`, `far`, `node`, `shards`, `crowd`, `slow`, `disks`, `changing`, `big`, `heavy`, `returns`, `reboots`, `clocks`, `failing`, `libraries`, `proxy`, `tools`, `tools-node`, `everyday`,
-  `cells`, `detours`, `balance`, `power`, `sidecar`, `retention`, `contests`, `seats` and `transactions`, and the two that `make test` runs. `keys` (seed 319126) had no verdict in time.
+  `cells`, `detours`, `balance`, `power`, `sidecar`, `retention`, `contests`, `seats` and `transactions`, and the two that `make test` runs.
 - The 32 scripts of fixed bugs in `scale` and `limits`, which need eight idle cores, and the expected failures.
 - The original scripts that need PostgreSQL 13 or the Java libraries.
 - The rest of the 1,320 trials of `make disk-trials`.

@@ -107,9 +107,9 @@ class ReturningKeys(Collisions, Archives):
                 commit("UPDATE users SET n = 3")
                 began = now()
                 pg.sql(f"INSERT INTO users VALUES ('{self.rival}', 4)")
-                while pg.follow.poll() is None and now() < began + 20:
-                    time.sleep(0.2)
-                outcome = {"status": pg.follow.poll(), "output": pg.log.read_text()}
+                # The follower of the table leaves the rival out and goes on, so `--wait` must fail.
+                status, output = self.cluster.run(*pg.arguments, "--wait")
+                outcome = {"status": status, "output": output}
                 self.log.note({"k": "rival", "t0": began, "is_calm": True, **outcome})
             finally:
                 pg.close()

@@ -32,7 +32,8 @@ def let_the_loser_overwrite(h):
 def no_rival_gets_the_id_of_a_purged_key(h: History) -> Iterator[Any]:
     """Outside a fault, the collision must be the reason why it fails."""
     for event in h.of["rival"]:
-        is_refused = event["status"] and ("both hash" in event["output"] or not event["is_calm"])
+        names_collision = any(it in event["output"] for it in ("both hash", "belong to other keys"))
+        is_refused = event["status"] and (names_collision or not event["is_calm"])
         yield None if is_refused else (event, "rival", event["output"])
 
 

@@ -85,3 +85,46 @@ fn a_feed_that_lacks_a_connections_own_write_is_refused_to_that_connection_alone
     assert!(answers.iter().all(|answer| answer.contains("UNAVAILABLE")), "{answers:?}");
     assert!([&mut shared, &mut proxy.client()].map(feed).iter().all(|answer| answer.contains("before")));
 }
+
+/// Region `a` follows another region, and its own replica lacks a write of object 2. Returns the command for the page of a
+/// scan that has this object.
+fn scan_on_a_detour(env: &TestEnv) -> (DevCluster<'_>, Proxy, String) {
+    let cluster = DevCluster::start(env, &["a", "b", "c"], 20, "--shards 3 --followers 1");
+    let proxy = Proxy::start(env, "", &[]);
+    let mut writer = cluster.client("a");
+    for id in [1, 2] {
+        writer.write_with_retries(&format!("OBJ.PUT {id} post before"));
+    }
+    let (cursor, _): (String, redis::Value) = writer.call("OBJ.SCAN post 0 COUNT 1");
+    cluster.fault("cut b a-leader-1");
+    cluster.fault("cut c a-leader-1");
+    cluster.client("b").write_with_retries("OBJ.PUT 2 post during");
+    (cluster, proxy, format!("OBJ.SCAN post {cursor} COUNT 1"))
+}
+
+/// Returns the answer to `second` after a fallback, on a connection to which `first` has shown the newer object.
+fn answer_after(cluster: &DevCluster, proxy: &Proxy, [first, second]: [&str; 2], page: &str) -> String {
+    let ask = |client: &mut Client, command: &str| format!("{:?}", client.try_call::<redis::Value>(command));
+    let mut reader = proxy.client();
+    eventually("the write is seen", || ask(&mut reader, first).contains("during"));
+    cluster.fault("isolate a");
+    eventually("a new connection's scan goes on", || ask(&mut proxy.client(), page).contains("before"));
+    ask(&mut reader, second)
+}
+
+#[test]
+fn a_scan_shows_no_older_object_than_its_connection_has_read() {
+    let env = TestEnv::new();
+    let (cluster, proxy, page) = scan_on_a_detour(&env);
+    let answer = answer_after(&cluster, &proxy, ["OBJ.GET 2", &page], &page);
+    assert!(answer.contains("UNAVAILABLE"), "{answer}");
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_read_shows_no_older_object_than_its_connection_has_scanned() {
+    let env = TestEnv::new();
+    let (cluster, proxy, page) = scan_on_a_detour(&env);
+    let answer = answer_after(&cluster, &proxy, [&page, "OBJ.GET 2"], &page);
+    assert!(!answer.contains("before"), "the defect: the connection's view goes back: {answer}");
+}

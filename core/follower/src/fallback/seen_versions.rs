@@ -98,6 +98,8 @@ pub struct SeenVersions {
     floors: BTreeMap<ShardId, Version>,
     /// The items that the floors stand for. If there are floors and this is `None`, they stand for every item.
     dropped: Option<DroppedItems>,
+    /// For each shard, the highest version of any item. It binds the reads that name no items.
+    newest: BTreeMap<ShardId, Version>,
     limit: usize,
     /// How many calls of [`SeenVersions::prune`] and [`SeenVersions::note`] remain before `items` is pruned.
     /// This amortizes the walk over the table.
@@ -106,7 +108,13 @@ pub struct SeenVersions {
 
 impl SeenVersions {
     pub fn new(limit: usize) -> SeenVersions {
-        SeenVersions { items: Map::default(), floors: BTreeMap::new(), dropped: None, limit, until_pruned: 0 }
+        let (floors, newest) = Default::default();
+        SeenVersions { items: Map::default(), floors, dropped: None, newest, limit, until_pruned: 0 }
+    }
+
+    /// The highest version at which any of the shard's items may have been seen.
+    pub fn newest_of(&self, shard: ShardId) -> Version {
+        self.newest.get(&shard).copied().unwrap_or(0)
     }
 
     /// The highest version at which the item may have been seen.
@@ -132,6 +140,8 @@ impl SeenVersions {
     }
 
     pub fn note(&mut self, key: Key, seen: SeenVersion) {
+        let newest = self.newest.entry(seen.shard).or_default();
+        *newest = seen.version.max(*newest);
         if let Some(known) = self.items.get_mut(&key) {
             *known = known.and(seen);
             return;
@@ -154,6 +164,7 @@ impl SeenVersions {
         if self.until_pruned == 0 {
             self.retain(|seen| seen.version > stable(seen.shard));
             self.floors.retain(|&shard, floor| *floor > stable(shard));
+            self.newest.retain(|&shard, newest| *newest > stable(shard));
             self.dropped.take_if(|_| self.floors.is_empty());
             self.until_pruned = self.items.len().max(MIN_CALLS_BETWEEN_PRUNINGS);
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use liana_model::{Map, ShardId, Version};
 use liana_protocol::resp::Freshness;
 
-use crate::fallback::ConnectionVersions;
+use crate::fallback::{ConnectionVersions, SeenVersion};
 use crate::job::ReplyId;
 
 /// The place of the command that is being taken, which comes after every write so far.
@@ -54,6 +54,11 @@ impl ConnectionPast {
 
     pub fn shard_floors(&self) -> &ShardFloors {
         &self.shard_floors
+    }
+
+    /// What a page of the shard must not go back from. It may hold any of the items that the connection has seen there.
+    pub fn seen_of_shard(&self, shard: ShardId) -> SeenVersion {
+        SeenVersion::written(shard, self.versions.seen.newest_of(shard))
     }
 
     /// Whether an unanswered write precedes the command with this place among the replies. A command that takes several

@@ -2,7 +2,7 @@
 //!
 //! 1. A read without parts takes the shard through [the gate](crate::gate). A scan enters a shard with `FRESH`. Its cursor then
 //!    keeps the watermark as a floor, so the shard's further pages cross no region, whichever follower serves them. The
-//!    connection's own writes are a floor too.
+//!    connection's own writes are a floor too, and a shard that has fallen back below what the connection has seen must wait.
 //! 2. The source reads the page, at that position or a later one.
 //!
 //! A command goes on to further pages and shards while it has room and time.
@@ -21,6 +21,7 @@ use liana_protocol::resp::{Code, Error, Protocol, Reply, ScanCursor, TypeScanReq
 use super::scans::busy;
 use crate::context::PartitionContext;
 use crate::fair_queue::FairQueue;
+use crate::fallback::SeenVersion;
 use crate::gate::{RequiredFreshness, ShardFloors, Summary};
 use crate::job::{AnswerContent, ClientId, JobKind, PartitionJob, ReadJob, ReplyId, error_reply};
 use crate::shared::PartitionView;
@@ -40,6 +41,12 @@ pub(crate) struct TypeScanJob {
     pub request: TypeScanRequest,
     pub arrived_at: Millis,
     pub own_writes: ShardFloors,
+    /// What the connection has seen of the command's first shard. Any other is entered with `FRESH`, which covers that.
+    pub seen: SeenVersion,
+    /// The unstable versions in `items`.
+    pub shown: Vec<(Key, SeenVersion)>,
+    /// The watermark at which the last page was asked for.
+    pub asked_at: Version,
     /// See [`Demand::sees_all_writes`](crate::gate::Demand::sees_all_writes).
     pub sees_all_writes: bool,
     /// The last bulk load that the connection has been shown, or that these pages show.
@@ -102,7 +109,27 @@ impl TypeScanJob {
         }
     }
 
+    /// A page does not say how new it is, and a link has no version. But no reader is [judged](crate::gate) by a version beyond
+    /// the stream, so the watermark is the most that can be noted.
+    fn note_shown(&mut self, items: &[ScannedItem], context: &PartitionContext) {
+        let (shard, source) = (self.shard(), context.source(self.shard()));
+        let watermark = self.asked_at.max(source.position().version);
+        for item in items {
+            let (id, version) = match *item {
+                ScannedItem::Object { id, version, .. } => (id, version.min(watermark)),
+                ScannedItem::Link { id1, .. } => (id1, watermark),
+            };
+            if version > source.stable() {
+                let shown = (self.request.kind.key_of(id), SeenVersion::written(shard, version));
+                self.shown.extend((self.shown.last() != Some(&shown)).then_some(shown));
+            }
+        }
+    }
+
     fn answer(&self, context: &mut PartitionContext) {
+        for &(key, seen) in &self.shown {
+            context.answer(self.client, AnswerContent::Shown(self.reply_id, key, seen));
+        }
         let mut bytes = Vec::new();
         self.request.reply(self.items.as_deref().unwrap_or_default(), Reply::new(&mut bytes, self.protocol));
         context.answer_query(self.client, self.reply_id, bytes.into(), Summary { load: Some(self.load) });
@@ -153,6 +180,9 @@ impl TypeScans {
         }
         let mut read = ReadJob::new(job.client, job.protocol, job.shard(), Key::object(0), job.arrived_at);
         read.demand.required.floor = floor_of(job.cursor()).max(job.last_own_write());
+        if job.seen.shard == read.shard {
+            read.demand.seen = job.seen;
+        }
         read.demand.sees_all_writes = job.sees_all_writes;
         read.demand.shown_load = job.load;
         read.for_request = Some(request);
@@ -190,6 +220,7 @@ impl TypeScans {
             limit: job.room(),
         };
         let (sent, from) = (Step::Sent(node, source.opened_at()), source.position());
+        job.asked_at = from.version;
         if context.connections.send(node, &Message::ScanType { request, scan: scan.into(), from }) {
             *step = sent;
         }
@@ -213,6 +244,7 @@ impl TypeScans {
             Err(reason) => return *step = Step::TurnedAway { was_busy: reason == ScanError::Busy },
         };
         let mut job = self.take(request, context).expect("it was found above");
+        job.note_shown(&items, context);
         match next {
             Some(position) => job.cursor().position = position,
             None => job.request.cursor = job.request.after(job.shard()),

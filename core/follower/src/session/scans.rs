@@ -26,7 +26,8 @@ impl Session {
         shared: &Shared,
         thread: &mut ThreadState,
     ) -> bool {
-        let leaders = shared.sources(request.cursor.map(|cursor| cursor.shard));
+        let first_shard = request.cursor.map(|cursor| cursor.shard);
+        let leaders = shared.sources(first_shard);
         if request.cursor.is_none() {
             request.reply(&[], self.reply());
         } else if thread.overload.refuses_background_read(leaders, thread.now) {
@@ -45,6 +46,9 @@ impl Session {
                 request,
                 arrived_at,
                 own_writes,
+                seen: first_shard.map(|shard| self.past.seen_of_shard(shard)).unwrap_or_default(),
+                shown: Vec::new(),
+                asked_at: 0,
                 sees_all_writes,
                 load,
                 items: None,

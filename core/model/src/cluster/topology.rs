@@ -15,7 +15,7 @@ use super::validation::InvalidCluster;
 use crate::format::Format;
 use crate::graph::hash::mix64;
 use crate::history::ShardPosition;
-use crate::slot::{SLOTS, Slot, shard_of_slot, slot_of};
+use crate::slot::{Slot, shard_of_slot, slot_of, slots_of_shard};
 use crate::{Id, Key, NodeId, RegionId, ShardId};
 
 /// One cluster config: a validated [`ClusterSpec`], with its shards placed. It is immutable, and a reconfiguration
@@ -284,8 +284,7 @@ impl Topology {
 
     /// The shard's range of slots. The catalog's is empty.
     pub fn slots_of(&self, shard: ShardId) -> Range<Slot> {
-        let start = |shard: usize| (shard * SLOTS).div_ceil(self.spec.shards.into()).min(SLOTS) as Slot;
-        start(shard.into())..start(usize::from(shard) + 1)
+        slots_of_shard(shard, self.spec.shards)
     }
 
     /// Which of the region's followers owns each slot, while all of them are working.

@@ -26,6 +26,12 @@ pub fn shard_of_slot(slot: Slot, shards: ShardId) -> ShardId {
     (usize::from(slot) * usize::from(shards) / SLOTS) as ShardId
 }
 
+/// The slots that [`shard_of_slot`] gives to this shard. A number beyond the last shard has none.
+pub fn slots_of_shard(shard: ShardId, shards: ShardId) -> std::ops::Range<Slot> {
+    let start = |shard: usize| (shard * SLOTS).div_ceil(shards.into()).min(SLOTS) as Slot;
+    start(shard.into())..start(usize::from(shard) + 1)
+}
+
 /// Ids that differ only in their last four digits form a *block*, which has nothing to do with `MULTI`.
 pub const BLOCK: Id = 10_000;
 

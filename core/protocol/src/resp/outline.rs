@@ -85,6 +85,12 @@ impl<'w> Outline<'w> {
         names.iter().any(|it| name.eq_ignore_ascii_case(it.as_bytes()))
     }
 
+    /// The shard within which the command goes on, if it is a scan that has begun. It is for a follower to check the cursor.
+    pub fn scanned_shard(words: &[&[u8]]) -> Option<liana_model::ShardId> {
+        let is_scan = ["OBJ.SCAN", "LINK.SCAN"].iter().any(|it| words[0].eq_ignore_ascii_case(it.as_bytes()));
+        super::type_scan::entered_shard(words.get(2).filter(|_| is_scan)?)
+    }
+
     /// Whether the command of this name is known to leave the cluster as it is.
     pub fn changes_nothing(name: &[u8]) -> bool {
         matches!(flags_of(CommandId::of(name)), ["readonly" | "fast"])

@@ -78,6 +78,12 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Typ
     Ok(Some(request))
 }
 
+/// The shard of a cursor that has a floor.
+pub(super) fn entered_shard(cursor: &[u8]) -> Option<ShardId> {
+    let mut numbers = str::from_utf8(cursor).ok()?.split('-');
+    numbers.next()?.parse().ok().filter(|_| numbers.next().is_some_and(|floor| floor != "0"))
+}
+
 fn scope_of(topology: &Topology, command: &[u8], type_name: &[u8], part: [u64; 2]) -> u64 {
     let scope = (&topology.spec().id, command, type_name, part);
     xxh3_64(&postcard::to_stdvec(&scope).expect("it always encodes"))

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use liana_follower::ClientId;
 use liana_model::block::{Block, BlockWrite};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::{Id, NodeId};
@@ -265,7 +266,6 @@ fn a_region_that_is_cut_off_answers_a_scan() -> Checked {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_scan_shows_no_older_object_than_its_connection_has_read() -> Checked {
     let (mut cluster, _) = start_cluster(three_regions())?;
     let ids = Vec::from_iter(cluster.ids_on(SHARD).take(3));
@@ -290,6 +290,65 @@ fn a_scan_shows_no_older_object_than_its_connection_has_read() -> Checked {
 
     let second = page(&mut cluster, &cursor)?;
     let data = second.parts().get(1).and_then(|items| text(&items.parts()[0].parts()[2]));
-    assert_ne!(data.as_deref(), Some("before"), "the defect: the connection's view goes back");
+    assert_ne!(data.as_deref(), Some("before"), "the connection's view goes back");
+    Ok(())
+}
+
+/// A scan's command with `?` for its cursor, a read of one of its items with `?` for the id, and a write of that item.
+type Kind = (&'static str, &'static str, fn(Id, u64) -> Operation);
+
+const KINDS: [Kind; 2] = [
+    ("OBJ.SCAN post ? COUNT 1", "OBJ.GET ?", put),
+    ("LINK.SCAN tag ? COUNT 1", "LINK.GET ? tag 1", |id, number| link((id, 1), 1, number).to_operation()),
+];
+const OLD: u64 = 111;
+const NEW: u64 = 222;
+
+/// [`FAR`] follows [`SHARD`] through another region, and its own replica has the [`OLD`] state of the last item. Returns the
+/// commands for the page with that item, and for a read of it.
+fn on_a_detour((scan, read, write): Kind) -> Checked<(Cluster, String, String)> {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    let ids = Vec::from_iter(cluster.ids_on(SHARD).take(2));
+    ids.iter().try_for_each(|&id| save(&mut cluster, HOME.follower, write(id, OLD)))?;
+    let cursor = text(&ask(&mut cluster, FAR.follower, &scan.replace('?', "0"))?.parts()[0]).unwrap();
+    cluster.run_for(SECOND)?;
+    cluster.world.block_packets(&[HOME.leader], &FAR.nodes());
+    cluster.run_for(8 * SECOND)?;
+    save(&mut cluster, HOME.follower, write(ids[1], NEW))?;
+    cluster.run_for(SECOND)?;
+    Ok((cluster, scan.replace('?', &cursor), read.replace('?', &ids[1].to_string())))
+}
+
+/// The last number in the reply's data, or else its error's code.
+fn shown(cluster: &mut Cluster, client: ClientId, command: &str) -> Checked<String> {
+    fn last_text(reply: &Reply) -> Option<String> {
+        text(reply).or_else(|| reply.parts().iter().rev().find_map(last_text))
+    }
+    let words = Vec::from_iter(command.split(' ').map(str::as_bytes));
+    let command = cluster.clients.admin_command(client, &words, &mut cluster.world);
+    let reply = cluster.reply(command)?;
+    Ok(reply.code().map(str::to_owned).or_else(|| last_text(&reply)).unwrap())
+}
+
+#[test]
+fn scans_and_reads_do_not_go_back_from_each_other_and_bind_no_other_connection() -> Checked {
+    for kind in KINDS {
+        for (first, second) in [(1, 0), (0, 1), (0, 0)] {
+            let (mut cluster, page, read) = on_a_detour(kind)?;
+            let [first, second] = [first, second].map(|at| [&page, &read][at]);
+            let [reader, other] = [(); 2].map(|()| cluster.connect(FAR.follower));
+            assert_eq!(shown(&mut cluster, reader, first)?, NEW.to_string());
+            fall_back(&mut cluster)?;
+            cluster.run_for(2 * SECOND)?;
+
+            let later = shown(&mut cluster, reader, second)?;
+            assert!(later == NEW.to_string() || later == "UNAVAILABLE", "{second} after {first}: {later}");
+            assert_eq!(shown(&mut cluster, other, &page)?, OLD.to_string());
+            cluster.world.heal()?;
+            cluster.await_healthy()?;
+            cluster.run_for(5 * SECOND)?;
+            assert_eq!(shown(&mut cluster, reader, second)?, NEW.to_string());
+        }
+    }
     Ok(())
 }

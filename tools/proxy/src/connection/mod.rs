@@ -30,7 +30,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use liana_model::Millis;
+use liana_model::{Millis, Version};
 use liana_protocol::resp::{Code, Error, Protocol, Reply};
 
 use self::block::Block;
@@ -84,6 +84,8 @@ pub struct Connection {
     dates_absences: bool,
     /// The number of the latest [bulk load](bulk_loads) that any answer has come from.
     shown_load: u64,
+    /// The highest version that any read has shown, on whichever shard.
+    shown_version: Version,
     /// The number in the last `CLIENT LOAD`.
     pinned_load: Option<u64>,
     /// The replies to `CLIENT ID` and `CLIENT GETNAME`.
@@ -123,6 +125,7 @@ impl Connection {
             protocol: Protocol::Resp2,
             dates_absences: false,
             shown_load: 0,
+            shown_version: 0,
             pinned_load: None,
             client_id: CLIENTS.fetch_add(1, Relaxed),
             name: Vec::new(),

@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::access::Subject;
-use liana_model::{Id, Map, Millis};
+use liana_model::{Id, Map, Millis, ShardId};
 use liana_protocol::resp::{Code, CommandWriter, Error, MAX_BLOCK, Outline, WriteRequest};
 
 use super::feed_reads::{BlockingRead, KEEP_NOW_FOR};
@@ -50,6 +50,7 @@ pub struct Draft {
     timeout: Option<Millis>,
     needs_private_link: bool,
     blocking_read: Option<Box<BlockingRead>>,
+    scanned_shard: Option<ShardId>,
     kind: Kind,
     /// It is `MULTI` and one command, whose [block](super::block) is then discarded.
     is_check: bool,
@@ -75,6 +76,7 @@ pub struct Ordered {
     kind: Kind,
     is_private: bool,
     reads_shards: bool,
+    scanned_shard: Option<ShardId>,
     is_check: bool,
     pub(super) blocking_read: Option<Box<BlockingRead>>,
     tried: Tried,
@@ -220,7 +222,9 @@ impl Connection {
     pub(super) fn forward(&mut self, words: &[&[u8]], upstream: &mut Upstream) -> Step {
         let kind = if Outline::changes_nothing(words[0]) { Kind::Query } else { Kind::Unrepeatable };
         let blocking_read = BlockingRead::parse(words).map(Box::new);
-        let mut draft = Draft { kind, blocking_read, needs_private_link: true, ..Draft::default() };
+        let scanned_shard = Outline::scanned_shard(words);
+        let mut draft =
+            Draft { kind, blocking_read, scanned_shard, needs_private_link: true, ..Draft::default() };
         draft.push_words(words, false);
         self.submit(draft, false, upstream)
     }
@@ -303,6 +307,7 @@ impl Connection {
             kind: draft.kind,
             is_private,
             reads_shards: Outline::reads_shards(&draft.commands[0].0[0]),
+            scanned_shard: draft.scanned_shard,
             is_check: draft.is_check,
             blocking_read: draft.blocking_read,
             tried: Tried::new(),
@@ -357,6 +362,11 @@ impl Connection {
         if command.reads_shards && !std::mem::replace(&mut link.has_own_writes, true) {
             link.demand_in_feed(self.own_writes.of_each_shard(upstream.followers.directory.shards));
             link.catch_up(&self.own_writes.recent());
+        }
+        // The private link has not seen what the connection has read on others. Both versions are bounds on that.
+        if let Some(shard) = command.scanned_shard.filter(|_| self.shown_version > 0) {
+            let of_shard = upstream.floors.highest_of_shard(shard, upstream.followers.directory.shards);
+            link.demand_in_feed((of_shard > 0).then_some((shard, of_shard.min(self.shown_version))));
         }
         link.send_with_lease(
             Waiter { connection: self.id, number, part: None, round: 0 },

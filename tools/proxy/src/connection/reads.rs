@@ -266,6 +266,7 @@ impl Connection {
             return self.answer_part(number, at, upstream, |_, out, _| out.extend_from_slice(&reply));
         }
         let (protocol, dates_absences) = (self.protocol, self.dates_absences);
+        let mut shown_version = self.shown_version;
         self.answer_part(number, at, upstream, |index, out, upstream| {
             let value = &answer.values[index];
             let mut reader = ReplyReader::new(value);
@@ -274,12 +275,14 @@ impl Connection {
                 return out.extend_from_slice(value);
             };
             upstream.floors.note(slot, link, version);
+            shown_version = shown_version.max(version);
             if reader.nil() == Ok(true) {
                 Reply::new(out, protocol).object(&[], dates_absences.then_some(version));
             } else {
                 out.extend_from_slice(value);
             }
         });
+        self.shown_version = self.shown_version.max(shown_version);
     }
 
     /// For an answer with an error, returns whether another attempt is under way, which this may have started.

@@ -8,8 +8,8 @@
 //! A slot's items all lie on one shard, whose versions rise in one order. So the table forgets nothing, has a fixed size, and
 //! needs no exception for absent objects or hot ids. While a slot's reads stay on one link, they carry no option at all.
 
-use liana_model::Version;
-use liana_model::slot::{SLOTS, Slot};
+use liana_model::slot::{SLOTS, Slot, slots_of_shard};
+use liana_model::{ShardId, Version};
 
 use super::LinkId;
 use crate::prefetch::prefetch;
@@ -51,6 +51,11 @@ impl Floors {
     /// The highest version of the slot that any link has shown.
     pub fn highest(&self, slot: Slot) -> Version {
         self.0[usize::from(slot)].highest
+    }
+
+    /// The same for all slots of a shard.
+    pub fn highest_of_shard(&self, shard: ShardId, shards: ShardId) -> Version {
+        slots_of_shard(shard, shards).map(|slot| self.highest(slot)).max().unwrap_or(0)
     }
 
     /// The version that a read of the slot must demand on this link, or 0.

@@ -95,7 +95,14 @@ fn scan_on_a_detour(env: &TestEnv) -> (DevCluster<'_>, Proxy, String) {
     for id in [1, 2] {
         writer.write_with_retries(&format!("OBJ.PUT {id} post before"));
     }
-    let (cursor, _): (String, redis::Value) = writer.call("OBJ.SCAN post 0 COUNT 1");
+    let mut cursor = "0".to_owned();
+    eventually("the scan has passed object 1", || {
+        let page = writer.try_call(&format!("OBJ.SCAN post {cursor} COUNT 1"));
+        page.is_ok_and(|(next, items): (String, Vec<redis::Value>)| {
+            cursor = next;
+            !items.is_empty()
+        })
+    });
     cluster.fault("cut b a-leader-1");
     cluster.fault("cut c a-leader-1");
     cluster.client("b").write_with_retries("OBJ.PUT 2 post during");

@@ -15,7 +15,7 @@
 
 A pass over the sorted rows before any is sent would have refused at once, but would merge and compress every load twice.
 
-**A first form was wrong.** Each check asked the first follower for the nodes, so an independent test of the fix had a load that fitted abandoned while that follower restarted. It is now asked once. `bulk_load_fails_while_first_follower_restarts.py` shows that.
+**A first form was wrong.** Each check asked the first follower for the nodes, so an independent test of the fix had a load that fitted abandoned while that follower restarted. It is now asked only at the start and at the end, and either answer will do. `bulk_load_fails_while_first_follower_restarts.py` shows that, and with `MB=40 AT=6 DOWN=7` the older bug of a restart across the end.
 
 **Cost.** One more round of reports at a load's start, and more only on a disk that it nearly fills. Each waits for the chunks in flight, and for a leader that is paused: beside one, staging 120 MB took 10 s instead of 4.
 

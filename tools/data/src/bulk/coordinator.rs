@@ -178,8 +178,11 @@ impl Load<'_> {
         begin(0).await.context("shard 0")?;
         self.cluster.on_every_shard(begin).await?;
         eprintln!("Sending the sorted rows to the shards");
-        let staged = stage(self, runs, in_flight.limit(), connect).await?;
-        room::check(&staged, &connect.discover_nodes().await?).await?;
+        // Only the first follower is asked, and its restart must not end the load.
+        let at_start = connect.discover_nodes().await.ok();
+        let staged = stage(self, runs, in_flight.limit(), at_start.as_ref()).await?;
+        let nodes = connect.discover_nodes().await.or_else(|error| at_start.ok_or(error))?;
+        room::check(&staged, &nodes).await?;
         define_link_types(self.cluster, &types).await?;
         before_close().await?;
 

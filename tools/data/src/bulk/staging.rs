@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use liana_admin::ConnectArgs;
+use liana_admin::Nodes;
 use liana_model::load::Phase;
 use liana_model::load::chunk::ChunkWriter;
 use tokio::sync::mpsc;
@@ -55,7 +55,7 @@ pub async fn stage(
     load: Load<'_>,
     runs: Arc<[Run]>,
     max_in_flight: usize,
-    connect: &ConnectArgs,
+    nodes: Option<&Nodes>,
 ) -> Result<Vec<Staged>> {
     let total_bytes: u64 = runs.iter().map(Run::bytes).sum();
     let progress = Progress::new(total_bytes);
@@ -64,11 +64,9 @@ pub async fn stage(
     let mut in_flight = FuturesUnordered::new();
     // The window grows and shrinks as TCP's does in its slow start, since a command must be answered within seconds.
     let (mut window, mut bytes_in_flight, mut shrunk_at) = (8 * CHUNK_BYTES, 0, Instant::now());
-    // These checks only bring a refusal forward, so a follower that is away must not end the load.
-    let nodes = connect.discover_nodes().await.ok();
     let mut room_until_check = if nodes.is_some() { 0 } else { u64::MAX };
     loop {
-        if let Some(nodes) = nodes.as_ref().filter(|_| room_until_check == 0 && in_flight.is_empty()) {
+        if let Some(nodes) = nodes.filter(|_| room_until_check == 0 && in_flight.is_empty()) {
             let percent = 100 * progress.bar.position() / total_bytes.max(1);
             let room = room::check(&staged, nodes)
                 .await

@@ -24,3 +24,12 @@ A copy that has begun stays with its receiver, although another leader may have 
 The planner cannot simply redirect the copies of every full leader. That mark also means that a leader has room for its present copies and no more, and it would be lifted as soon as they were taken away.
 
 The command does not refuse in advance a change that cannot fit, because it does not know the shards' sizes.
+
+## A snapshot that barely fits
+
+**This is open,** and a regression. An independent test of the fix let a voter fall behind on a shard of 102 MiB, with 144 MiB free on a disk of 400. The earlier build caught up. This one gives the snapshot up each time, since it keeps a sixteenth of the disk, up to 128 MiB, and 17 MiB for chunks on their way, and never uses the reserve.
+
+The fix stays, since the old bug was worse: a snapshot that was a little larger filled the disk, and stopped the leader's other shards. `lagging_voter_never_catches_up.py` is an expected failure.
+
+That test's reader also found that the story which takes a change back had been given less room after it failed. The first form is an expected failure again, as `copies_that_do_not_fit_are_taken_back_although_some_leaders_seem_to_have_room`.
+No test pins the receiver's back-off, or its count of unwritten chunks. Once in seven runs, a removal waited for room that a full compaction would have freed, which was not traced.

@@ -349,10 +349,13 @@ mod tests {
         let attempt = Attempt { opened_us: 0, opener: 0, ticket: 0, number: 0 };
         let piece = PieceId { attempt, ordered_by: 0 };
         let lock = |id| (Resource::Lists(id), Mode::Exclusive);
-        let mut table = LockTable::default();
-        table.claim(Claimant::Holding(piece), vec![lock(0)]);
-        (1..=1000).for_each(|id| table.claim(Claimant::Parked(id), vec![lock(id - 1), lock(id)]));
-        assert_eq!(table.holders_before_newcomer(&[lock(3)]), [piece].into());
-        assert_eq!(table.holders_before_newcomer(&[lock(1000)]), [].into());
+        let holders_behind = |writes| {
+            let mut table = LockTable::default();
+            table.claim(Claimant::Holding(piece), vec![lock(0)]);
+            (1..=writes).for_each(|id| table.claim(Claimant::Parked(id), vec![lock(id - 1), lock(id)]));
+            table.holders_before_newcomer(&[lock(writes)])
+        };
+        // Each write has two locks. Replicas must agree on this boundary.
+        assert_eq!([32, 33].map(holders_behind), [[piece].into(), [].into()]);
     }
 }

@@ -461,7 +461,8 @@ fn a_repair_goes_by_the_room_that_the_leaders_have_now() -> Checked {
     assert!(held.iter().all(|&shard| cluster.world.topology().group(shard).has(leaders[3])));
     leaders[..3].iter().for_each(|&leader| cluster.world.set_room_on_disk(leader, 1 << 30));
     assert!(cluster.run_until(60 * SECOND, |it| held_by(it.world.topology(), leaders[3]).is_empty())?);
-    write_to_every_shard(&mut cluster, "after")
+    write_to_every_shard(&mut cluster, "after")?;
+    cluster.audit()
 }
 
 #[test]
@@ -476,6 +477,19 @@ fn a_copy_that_turns_out_not_to_fit_goes_to_a_leader_with_room() -> Checked {
     let has_ended = cluster.run_until(120 * SECOND, |it| it.world.topology().moving().next().is_none())?;
     assert!(has_ended, "the defect: a copy waits for room although other leaders have some");
     Ok(())
+}
+
+/// With a little room, only the leaders that have refused a copy count as full.
+#[test]
+#[ignore = "a known issue"]
+fn copies_that_do_not_fit_are_taken_back_although_some_leaders_seem_to_have_room() -> Checked {
+    let mut cluster = second_copies_that_do_not_fit(100)?;
+    write_to_every_shard(&mut cluster, "meanwhile")?;
+    edit(&mut cluster, &[Edit::Copies(1)])?;
+    let has_ended = cluster.run_until(60 * SECOND, |it| !it.world.topology().is_changing())?;
+    assert!(has_ended, "the defect: a copy waits for room after the change has been taken back");
+    cluster.await_healthy()?;
+    cluster.audit()
 }
 
 #[test]

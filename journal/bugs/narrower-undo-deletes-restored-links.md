@@ -8,7 +8,7 @@
 
 **Cause.** It took the first undo for an interrupted run of its own, which had raced the purge.
 
-**Fix.** A run reads the feeds after it has set its watches, so it has seen every earlier purge. Another run's link is deleted again only if the purge is not older than its watch, within 250 ms.
+**Fix.** A run reads the feeds after it has set its watches, so it has seen every earlier purge. Another run's link is deleted again only if the purge is not older than its watch, within 250 ms. That [missed some races](second-undo-keeps-link-of-purged-id.md).
 
 **Test.** `a_narrower_undo_keeps_the_links_that_the_undo_of_a_purge_has_brought_back`.
 

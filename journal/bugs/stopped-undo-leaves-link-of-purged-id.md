@@ -6,7 +6,7 @@
 
 **Cause.** A purge ends no watch of a link that it does not find. So [the undo](../../tools/data/src/backup/undo/mod.rs) reads the feeds once more, and deletes such a link again. It may not get that far.
 
-**Fix for signals.** They used to end the process at once. While links are being brought back, [the first one](../../tools/data/src/backup/undo/interruption.rs) now lets the undo finish its group of writes, read the feeds and delete such links. A second one still ends it at once.
+**Fix for signals.** They used to end the process at once. While links are being brought back, [the first one](../../tools/data/src/backup/undo/interruption.rs) now lets the undo finish its group of writes, read the feeds and delete such links. A second one still ends it at once. [A closed output](closed-output-skips-clean-up.md) does not.
 
 **Cost.** A stop waits for up to 16,384 writes, a few readings of the feeds and one pass over the plan.
 
@@ -19,6 +19,6 @@ A process that is killed after its write can take nothing back, so the cluster i
 - **A watch.** It is judged on the shard that orders the link, by that link's row alone. A purge or a clear that does not find the link leaves the row as it is. If it runs on the shard of the other id, it sends nothing about that link to the ordering shard at all.
 - **A block with checks.** `OBJ.CHECK` notices a purge only if the object existed, and never a clear. Nor can a block hold a watch: neither `WATCHED` nor `IFLINK` has a form in one that a leader accepts. `LINK.CHECK ABSENT` would miss a later delete that found nothing, and so undo an acknowledged write.
 
-Another look just before the write would only shorten the race. A new format would need a watch of an id's purges on each id's shard, and a block that judges both together with the link's. Until then, an undo that stops does not exit with 0, and the next run deletes the link.
+Another look just before the write would only shorten the race. A new format would need a watch of an id's purges on each id's shard, and a block that judges both together with the link's. Until then, an undo that stops does not exit with 0, and the next run [deletes the link, or names it](second-undo-keeps-link-of-purged-id.md).
 
 **Expected failure.** `an_undo_that_stops_after_its_write_leaves_no_link_of_an_id_that_was_purged_just_before`. It also shows that a second run deletes the link.

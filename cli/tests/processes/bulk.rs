@@ -1,7 +1,8 @@
 //! `liana import --bulk`.
 
 use std::fs;
-use std::sync::mpsc::{Sender, channel};
+use std::process::{Command, Stdio};
+use std::sync::mpsc::{Receiver, Sender, channel};
 
 use redis::Value;
 use rustix::process::Signal;
@@ -18,6 +19,16 @@ pub fn spawn_until(
     command: &str,
     step: (&'static str, &'static str),
 ) -> (Process, Sender<()>) {
+    let (proxy, reached, release) = holding_proxy(follower, step);
+    let process = env.spawn(&format!("{command} --connect {proxy}"));
+    reached
+        .recv_timeout(TIMEOUT)
+        .unwrap_or_else(|_| panic!("it never came to {step:?}: {}", process.output()));
+    (process, release)
+}
+
+/// Returns its address, what tells that the step has come, and what lets it pass.
+fn holding_proxy(follower: &str, step: (&'static str, &'static str)) -> (String, Receiver<()>, Sender<()>) {
     let ((reach, reached), (release, released)) = (channel(), channel());
     let mut may_go_on = None;
     let hold = move |commands: String| {
@@ -28,12 +39,7 @@ pub fn spawn_until(
         }
         if may_go_on == Some(false) { String::new() } else { commands }
     };
-    let process = env
-        .spawn(&format!("{command} --connect {}", editing_proxy(follower.into(), hold, |replies| replies)));
-    reached
-        .recv_timeout(TIMEOUT)
-        .unwrap_or_else(|_| panic!("it never came to {step:?}: {}", process.output()));
-    (process, release)
+    (editing_proxy(follower.into(), hold, |replies| replies), reached, release)
 }
 
 /// Links with repeats and loops, in short lists and in long ones, with little data and with much.
@@ -124,6 +130,34 @@ fn bad_rows_and_rows_that_exist_are_named_and_nothing_is_imported() {
     assert!((0..100).all(|id| count(&mut db, id, "likes") == 0 && db.data(id).is_some() == (id == 77)));
     for shard in 0..db.call::<redis::InfoDict>("INFO").get::<u16>("shards").unwrap() {
         db.call::<Value>(&format!("XREAD STREAMS changes:{shard} 0"));
+    }
+}
+
+#[test]
+fn an_interrupted_import_opens_the_cluster_although_its_output_or_its_terminal_is_closed() {
+    for signal in [Signal::INT, Signal::HUP] {
+        let env = TestEnv::new();
+        let _server = env.serve("");
+        let mut db = Client::connect(&env.address());
+        db.call::<()>("LINK.DEFINE likes INVERSE fans");
+        fs::write(env.path("rows.csv"), String::from_iter((0..200).map(|fan| format!("{fan},1\n")))).unwrap();
+        let (proxy, reached, release) = holding_proxy(&env.address(), ("ADVANCE", "0"));
+        let mut import = Command::new(env!("CARGO_BIN_EXE_liana"))
+            .args(["import", "--bulk", "--links", "likes", "--no-header", "rows.csv", "--connect", &proxy])
+            .current_dir(env.path(""))
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        reached.recv_timeout(TIMEOUT).unwrap();
+        drop(import.stderr.take());
+        rustix::process::kill_process(rustix::process::Pid::from_child(&import), signal).unwrap();
+        // Time for the signal to do its harm.
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        release.send(()).unwrap();
+        import.wait().unwrap();
+        let report = env.run(&format!("import --end-bulk --connect {}", env.address()));
+        assert!(report.contains("No load is under way"), "{report}");
     }
 }
 

@@ -1,6 +1,7 @@
 //! `liana undo`.
 
 use std::fs;
+use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex, mpsc};
 
 use liana_model::cluster::Topology;
@@ -874,6 +875,78 @@ fn a_signal_stops_an_undo_only_once_it_has_deleted_a_link_of_an_id_that_was_purg
 }
 
 #[test]
+fn nor_does_it_stop_sooner_if_its_output_or_its_terminal_is_closed() {
+    for signal in [Signal::INT, Signal::HUP] {
+        let env = TestEnv::new();
+        let _server = env.serve("");
+        let mut db = Client::connect(&env.address());
+        db.call::<()>("LINK.DEFINE follows INVERSE fans");
+        let ids @ [purged, _] = [1, 3];
+        db.write_all(ids.map(|id| format!("LINK.ADD {id} follows 2")));
+        let (_backup, from) = (start_backup(&env, ""), now());
+        db.write_all(ids.map(|id| format!("LINK.DEL {id} follows 2")));
+        let to = now();
+        await_covered(&env, "place", to);
+
+        let (mut undo, release) = held_at_first_write(&env, |proxy| {
+            let mut command = Command::new(env!("CARGO_BIN_EXE_liana"));
+            command.args(undo(from, to, proxy).split(' ')).current_dir(env.path(""));
+            command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
+        });
+        drop(undo.stderr.take());
+        db.write(&format!("OBJ.PURGE {purged}"));
+        kill_process(rustix::process::Pid::from_child(&undo), signal).unwrap();
+        // Time for the signal to do its harm.
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        drop(release);
+        undo.wait().unwrap();
+        eventually("the other link is back", || count(&mut db, 3, "follows") == 1);
+        assert_eq!(db.call::<(u64, u64)>(&format!("LINK.COUNT {purged} follows FRESH")).1, 0);
+    }
+}
+
+/// Returns what a second run prints, and how many links it leaves, after the first has written one a second after its id's purge.
+fn second_run_after_late_write(has_written_before_purge: bool) -> (String, u64) {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE follows INVERSE fans");
+    db.write("LINK.ADD 1 follows 2");
+    let (_backup, from) = (start_backup(&env, ""), now());
+    db.write("LINK.DEL 1 follows 2");
+    if has_written_before_purge {
+        db.write("LINK.ADD 3 follows 4");
+    }
+    let to = now();
+    await_covered(&env, "place", to);
+
+    let mut racer = Some(Client::connect(&env.address()));
+    let purge_and_interrupt = move |commands: String| {
+        if let Some(mut db) = racer.take_if(|_| commands.contains("LINK.ADD")) {
+            db.write("OBJ.PURGE 1");
+            std::thread::sleep(std::time::Duration::from_secs(1));
+        }
+        if racer.is_none() { commands.replace("SHARD.CHANGES", "SHARD.UNKNOWN") } else { commands }
+    };
+    env.run_failing(&undo(from, to, &editing_proxy(env.address(), purge_and_interrupt, |replies| replies)));
+    eventually("the link is back", || count(&mut db, 1, "follows") == 1);
+    let report = env.run(&undo(from, to, &env.address()));
+    (report, db.call::<(u64, u64)>("LINK.COUNT 1 follows FRESH").1)
+}
+
+#[test]
+fn a_second_run_deletes_a_link_that_was_written_long_after_a_purge_by_a_run_from_before_it() {
+    let (report, left) = second_run_after_late_write(true);
+    assert!(left == 0 && report.contains("1 stay erased"), "{left} left: {report}");
+}
+
+#[test]
+fn a_second_run_names_such_a_link_if_a_wider_undo_may_have_meant_it() {
+    let (report, left) = second_run_after_late_write(false);
+    assert!(left == 1 && report.contains("Brought back after a purge"), "{left} left: {report}");
+}
+
+#[test]
 fn a_second_signal_stops_an_undo_whose_write_is_not_answered() {
     let env = TestEnv::new();
     let _server = env.serve("");
@@ -895,6 +968,10 @@ fn a_second_signal_stops_an_undo_whose_write_is_not_answered() {
 
 /// The write goes on once the sender is dropped.
 fn undo_held_at_first_write(env: &TestEnv, from: u64, to: u64) -> (Process, mpsc::Sender<()>) {
+    held_at_first_write(env, |proxy| env.spawn(&undo(from, to, proxy)))
+}
+
+fn held_at_first_write<P>(env: &TestEnv, start: impl FnOnce(&str) -> P) -> (P, mpsc::Sender<()>) {
     let ((tell, is_held), (release, released)) = (mpsc::channel(), mpsc::channel());
     let hold = move |commands: String| {
         if commands.contains("WATCHED") {
@@ -903,7 +980,7 @@ fn undo_held_at_first_write(env: &TestEnv, from: u64, to: u64) -> (Process, mpsc
         }
         commands
     };
-    let undo = env.spawn(&undo(from, to, &editing_proxy(env.address(), hold, |replies| replies)));
+    let undo = start(&editing_proxy(env.address(), hold, |replies| replies));
     is_held.recv_timeout(TIMEOUT).unwrap();
     (undo, release)
 }

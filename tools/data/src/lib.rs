@@ -27,6 +27,7 @@ mod files;
 mod parallel;
 mod progress;
 mod row;
+mod terminal;
 
 pub use cluster::{Cluster, Collisions, KeyRegistry, Page, ReadView, Scan, ScannedList, Shard};
 pub use liana_model::command::Fence;

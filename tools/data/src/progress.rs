@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 
 use crate::parallel::lock;
+use crate::terminal::say;
 
 /// Updating the display for every row would slow the command down.
 const ROWS_PER_UPDATE: u64 = 256;
@@ -43,17 +44,17 @@ impl Progress {
         if self.bar.is_hidden() && printed_at.elapsed() > LINE_INTERVAL {
             *printed_at = Instant::now();
             let percent = (100 * self.bar.position()).checked_div(self.bar.length().unwrap_or(0));
-            eprintln!(
+            say(format_args!(
                 "{}{}",
                 self.bar.message(),
                 percent.map_or(String::new(), |percent| format!(", {percent}%"))
-            );
+            ));
         }
     }
 
     /// Prints a line to standard error without garbling the bar.
     pub fn print(&self, line: impl std::fmt::Display) {
-        self.bar.suspend(|| eprintln!("{line}"));
+        self.bar.suspend(|| say(line));
     }
 
     /// Removes the bar, and returns a phrase such as `in 2.0 s (1,000 rows a second)`.

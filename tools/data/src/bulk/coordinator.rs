@@ -18,6 +18,7 @@ use super::staging::{Staged, stage};
 use super::status::{Load, Statuses};
 use crate::cluster::{Cluster, InFlightArgs, Shard};
 use crate::progress::Progress;
+use crate::terminal::{hangup, say};
 
 /// Each definition rewrites the whole catalog, so more at once would be shed.
 const CONCURRENT_DEFINITIONS: usize = 16;
@@ -36,7 +37,7 @@ const STILL_CLOSED: &str = "the cluster will finish or abandon the load by itsel
 pub async fn check_cluster(cluster: &Cluster) -> Result<Option<LoadStatus>> {
     let statuses = Statuses::read(cluster).await?;
     if statuses.unfinished().is_some() {
-        eprintln!("The cluster is closed for another load, or an interrupted one");
+        say("The cluster is closed for another load, or an interrupted one");
     } else if statuses.is_closed() {
         Load { cluster, number: statuses.latest() }.abandon().await?;
     }
@@ -70,7 +71,7 @@ pub async fn load(
 ) -> Result<()> {
     let statuses = Statuses::read(cluster).await?;
     if let Some(earlier) = statuses.unreported().filter(|earlier| sorted.repeats(earlier)) {
-        eprintln!("An interrupted command has committed a load of these rows, so they are not sent again");
+        say("An interrupted command has committed a load of these rows, so they are not sent again");
         let missing = if statuses.is_closed() { None } else { find_missing(cluster, sorted).await? };
         Load { cluster, number: earlier.number }.finish_and_forget(&[]).await?;
         return match missing {
@@ -93,10 +94,14 @@ pub async fn load(
         statuses.latest().max(UNIX_EPOCH.elapsed()?.as_micros() as u64) + rand::random_range(2..1 << 20);
     let load = Load { cluster, number };
     let prepare = load.attend(load.prepare(sorted, (in_flight, connect), before_close, after_close));
+    let hangup = hangup()?;
+    let prepare = async {
+        tokio::select! { result = prepare => result, () = hangup => Err(anyhow!("hung up")) }
+    };
     let staged = match unless_interrupted(prepare).await {
         Ok(staged) => staged,
         Err(error) => {
-            eprintln!("Abandoning the load");
+            say("Abandoning the load");
             return Err(match unless_interrupted(load.abandon()).await {
                 Ok(()) => error.context("nothing was loaded"),
                 Err(_) => error.context(STILL_CLOSED),
@@ -177,7 +182,7 @@ impl Load<'_> {
         let begin = async |shard| self.order(shard, ("BEGIN", fingerprint)).await;
         begin(0).await.context("shard 0")?;
         self.cluster.on_every_shard(begin).await?;
-        eprintln!("Sending the sorted rows to the shards");
+        say("Sending the sorted rows to the shards");
         // Only the first follower is asked, and its restart must not end the load.
         let at_start = connect.discover_nodes().await.ok();
         let staged = stage(self, runs, in_flight.limit(), at_start.as_ref()).await?;
@@ -186,7 +191,7 @@ impl Load<'_> {
         define_link_types(self.cluster, &types).await?;
         before_close().await?;
 
-        eprintln!("Closing the cluster to clients, and checking the rows");
+        say("Closing the cluster to clients, and checking the rows");
         let names: Vec<_> = types.iter().map(|(name, _)| name).collect();
         let close =
             async |shard| self.order(shard, ("CLOSE", staged[usize::from(shard)].chunks, &names)).await;
@@ -239,7 +244,7 @@ impl Load<'_> {
     /// The load must have been committed. `staged` is only for the progress bar, and may be empty. Returns the shards that
     /// have lost some of their rows.
     async fn finish(self, staged: &[Staged]) -> Result<Vec<Shard>> {
-        eprintln!("Ingesting the rows");
+        say("Ingesting the rows");
         let progress = progress_of(staged);
         let ingest = async |shard| self.ingest(shard, Steps::of(shard, staged, &progress)).await;
         self.on_a_few_shards_at_once(ingest).await?;

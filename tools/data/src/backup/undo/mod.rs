@@ -316,6 +316,12 @@ impl Undo<'_> {
                     println!("Written since, and left alone: {}", describe(item, &self.plan.catalog))
                 }
                 Verdict::StaysErased => println!("Stays erased: {}", describe(item, &self.plan.catalog)),
+                Verdict::AsBefore if self.plan.may_have_raced(item, &planned) => {
+                    println!(
+                        "Brought back after a purge, and left alone: {}",
+                        describe(item, &self.plan.catalog)
+                    )
+                }
                 _ if self.plan.expires_with_later_link(item, &planned) => {
                     println!("Expires with a link written meanwhile: {}", describe(item, &self.plan.catalog))
                 }

@@ -29,6 +29,8 @@ use crate::sql::FIRST_HASHED_ID;
 const SAME_EXPIRY: Age = liana_model::expiry::SAME_DEADLINE as Age;
 /// How far the clocks of two shards normally differ at most. An undo of a purge cannot begin so soon after it.
 const USUAL_SKEW: Millis = 250;
+/// How long a watch lasts, and so a group of an undo's writes at most.
+const LONGEST_GROUP: Millis = 30_000;
 
 /// A block's shard, log index and number.
 type BlockId = (Shard, u64, u32);
@@ -53,6 +55,8 @@ pub struct Plan {
     expiring_links: ExpiringLinks,
     /// The sides of links whose next write is an undo's, whatever their type.
     watched_links: HashSet<Item>,
+    /// When some run of an undo has written one of the plan's links.
+    undo_times: BTreeSet<Time>,
     /// The lists from which the window has taken a link. Each says whether it has got one since that it may have lacked before.
     emptier_lists: HashMap<Key, bool>,
     /// A TTL of the window has run out since the window was found, so the plan lacks what that has deleted.
@@ -82,7 +86,7 @@ pub struct Planned {
     changes_since: u64,
     /// A write after the window has left it as it was.
     is_named_since: bool,
-    /// When some run of an undo began to watch the link, before its first change after the window.
+    /// When some run of an undo made its watched write of the link, which is its first change after the window.
     watched_at: Option<Time>,
     /// The link was absent then.
     is_brought_back: bool,
@@ -238,6 +242,7 @@ impl Plan {
             linked_since: HashSet::new(),
             expiring_links,
             watched_links: HashSet::new(),
+            undo_times: BTreeSet::new(),
             emptier_lists,
             stash,
             has_missed_expiry: false,
@@ -325,6 +330,7 @@ impl Plan {
             self.items.modify(side, |planned| {
                 if planned.changes_since == 0 {
                     planned.watched_at = Some(at);
+                    self.undo_times.insert(at);
                     planned.is_brought_back = planned.present_value.hash.is_none();
                 }
             })?;
@@ -380,13 +386,11 @@ impl Plan {
     }
 
     pub fn verdict(&self, item @ (key, _): Item, planned: &Planned) -> Result<Verdict> {
-        let purged_at =
-            self.purged_at(item).filter(|&at| planned.earlier.is_some() && Some(at) > planned.set_at);
-        // Another run has seen a purge from before its watch, so that purge was in its own window. One from after its
-        // write has met the link like any other.
+        let purged_at = self.purge_that_counts(item, planned);
+        // A purge from after another run's write has met the link like any other.
         let has_raced = purged_at.zip(planned.watched_at).is_some_and(|(purged, watched)| {
             planned.outcome.is_some()
-                || (watched <= purged.plus_millis(USUAL_SKEW)
+                || (self.has_overlooked(purged, watched, planned)
                     && purged <= planned.changed_at.plus_millis(USUAL_SKEW))
         });
         let would_go = match planned.earlier {
@@ -414,6 +418,29 @@ impl Plan {
             }
             _ => Verdict::Undo,
         })
+    }
+
+    fn purge_that_counts(&self, item: Item, planned: &Planned) -> Option<Time> {
+        self.purged_at(item).filter(|&at| planned.earlier.is_some() && Some(at) > planned.set_at)
+    }
+
+    /// Whether the run that wrote the link at `watched` had not seen the purge. One that has the purge in its window, and so means
+    /// to undo it, writes nothing until after it. So this is shown by any write until then that can be of the link's group.
+    fn has_overlooked(&self, purged: Time, watched: Time, planned: &Planned) -> bool {
+        let until = purged.plus_millis(USUAL_SKEW);
+        let last_write = self.undo_times.range(..=until).next_back();
+        // A client whose add has found the link counts on it.
+        watched <= until
+            || (!planned.is_named_since
+                && last_write.is_some_and(|it| watched <= it.plus_millis(LONGEST_GROUP)))
+    }
+
+    /// Whether another run has brought the link back after a purge, and it cannot be told whether that was meant.
+    pub fn may_have_raced(&self, item: Item, planned: &Planned) -> bool {
+        let purge_and_write = self.purge_that_counts(item, planned).zip(planned.watched_at);
+        planned.is_of_type
+            && planned.changes_since == 1
+            && purge_and_write.is_some_and(|(purged, watched)| purged <= watched.plus_millis(USUAL_SKEW))
     }
 
     fn has_erased_id(&self, item: Item) -> Result<bool> {

@@ -1,6 +1,6 @@
 # A repair brought back a one-sided link that was deleted between two recoveries
 
-**Status: fixed.**
+**Status: fixed,** unless [the two recoveries seem to be one](repair-takes-two-recoveries-for-one.md).
 
 **Who found it.** An independent test of [the repair that does not guess](repair-guesses.md), with a random checker that models both shards.
 

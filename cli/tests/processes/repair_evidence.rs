@@ -191,3 +191,41 @@ fn a_repair_of_a_lost_add_does_not_save_the_link_from_a_purge() {
         eventually("the link is purged", || links.data(n) == ["-", "-"]);
     }
 }
+
+/// The first side's list is empty, so nothing that erases it can find the other side.
+fn erase_after_a_lost_add(links: &Links, n: usize, erase: &str) {
+    links.lose("ADD", n, "DATA x");
+    assert_eq!(links.data(n), ["-", "x"]);
+    links.dev.client("a").write_with_retries(&erase.replace("ID", &links.ids[n][0].to_string()));
+}
+
+#[test]
+fn a_repair_gives_no_lost_link_back_to_a_list_that_was_erased_after_the_recovery() {
+    let env = TestEnv::new();
+    let links = Links::start(&env, &[]);
+    let cases = [
+        (0, "OBJ.PURGE ID", "-"),
+        (1, "LINK.CLEAR ID likes", "-"),
+        (1, "OBJ.PUT ID note x TTL 1", "-"),
+        (0, "LINK.CLEAR ID liked_by", "x"),
+    ];
+    for (n, erase, data) in cases {
+        erase_after_a_lost_add(&links, n, erase);
+        let get = format!("OBJ.GET {} FRESH", links.ids[n][0]);
+        eventually("the object is gone", || {
+            !format!("{:?}", links.dev.client("a").call::<redis::Value>(&get)).contains("note")
+        });
+        succeeds(from_runbook(&env, "liana check --repair", &[]));
+        assert_eq!(links.data(n), [data; 2], "after {erase}");
+    }
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn nor_does_it_if_the_cluster_keeps_no_feed() {
+    let env = TestEnv::new();
+    let links = Links::start(&env, &[("LIANA_FEED_AGE", "0")]);
+    erase_after_a_lost_add(&links, 1, "OBJ.PURGE ID");
+    from_runbook(&env, "liana check --repair", &[]).wait();
+    assert_eq!(links.data(1)[0], "-", "the defect: the purged id has its link again");
+}

@@ -21,7 +21,8 @@ use crate::reconfigure::session::Session;
 
 const CONCURRENT_QUESTIONS: usize = 64;
 /// One command stops all its shards before it recovers any, but nothing records which those were. So recoveries count as one while
-/// they follow each other within this time, which is too short to serve, go back to old disks, restart and be recovered.
+/// they follow each other within this time, by their histories' ids. A script can run two commands that quickly, and clocks that have been set
+/// back make any pause seem shorter. That is a known issue: see `journal/bugs/repair-takes-two-recoveries-for-one.md`.
 const LONGEST_PAUSE_US: u64 = 3_000_000;
 
 /// A repair of all links that has begun.

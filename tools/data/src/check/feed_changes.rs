@@ -8,6 +8,7 @@ use liana_client::{Error, Id, Version};
 use liana_model::Key;
 use liana_model::feed::{FeedChange, FeedEntry, FeedId};
 use liana_model::feed_row::{self, Mark, Trailer};
+use liana_model::purge::PurgeTarget;
 
 use crate::backup::tail::{page, settle};
 use crate::cluster::{Cluster, Shard};
@@ -71,6 +72,32 @@ pub async fn changed_since_recovery(
         }))
     };
     Ok((start <= end && read(cluster, shard, [start, end], visit).await?).then_some(links))
+}
+
+/// The purges, clears and expiries that a shard has begun in its present history.
+#[derive(Default)]
+pub struct Purges {
+    /// Each has the [key](PurgeTarget::key) of its object, or of its only list.
+    pub targets: HashSet<Key>,
+    /// The feed has been trimmed, so there may have been others. A shard that keeps no feed has no gap, or no lost add could be restored.
+    pub has_gap: bool,
+    read_upto: Version,
+}
+
+impl Purges {
+    /// Adds those that have begun since the last call.
+    pub async fn catch_up(mut self, cluster: &Cluster, shard: Shard, now: &Recoveries) -> Result<Purges> {
+        let Some(end) = end_of_feed(cluster, shard).await? else { return Ok(self) };
+        let start = self.read_upto.max(now.history(shard).began_us() + 1);
+        let visit = |_, trailer: Trailer| {
+            self.targets.extend(trailer.marks.iter().filter_map(|(_, mark)| match mark {
+                Mark::PurgeBegun(_, target) | Mark::Emptied(target) => Some(PurgeTarget::key(target)),
+                _ => None,
+            }))
+        };
+        self.has_gap |= !read(cluster, shard, [start, end], visit).await?;
+        Ok(Purges { read_upto: end, ..self })
+    }
 }
 
 /// Returns `None` if the shard keeps no change feed.

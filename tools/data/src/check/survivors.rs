@@ -5,6 +5,8 @@
 //!
 //! The recovered copies show only which side was the later at the first recovery. If the shard of that side has been recovered after
 //! the other, it may have lost a later write. It then prevails only where the outdated side shows that there was none.
+//!
+//! A purge finds links through its own lists, so it misses one whose add its shard has lost. The repair deletes that link in its place.
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -19,7 +21,7 @@ use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::survivor::{Outdated, Survivor};
 use redis::{Value, cmd};
 
-use super::feed_changes::{Side, changed_since_recovery, delivered_since};
+use super::feed_changes::{Purges, Side, changed_since_recovery, delivered_since};
 use super::matcher::LinkPair;
 use crate::cluster::{Cluster, Shard};
 
@@ -40,6 +42,7 @@ pub struct Survivors {
     evidence: RefCell<HashMap<[Shard; 2], Evidence>>,
     /// What each shard has changed since its recovery, if its feed shows that.
     changed: RefCell<HashMap<Shard, Option<HashSet<Side>>>>,
+    purges: RefCell<HashMap<(Shard, HistoryId), Purges>>,
 }
 
 enum Evidence {
@@ -62,6 +65,7 @@ impl Survivors {
             catalog,
             evidence: RefCell::default(),
             changed: RefCell::default(),
+            purges: RefCell::default(),
         })
     }
 
@@ -87,12 +91,25 @@ impl Survivors {
             stream::iter(unread).map(read).buffer_unordered(CONCURRENT_QUESTIONS).try_collect().await?;
         self.changed.borrow_mut().extend(found);
 
+        // Clients go on purging, so each round reads the rest of these feeds.
+        let lacking = links.iter().filter_map(|link| Some(link.pair.0[self.lacking_side(link, now)?].0));
+        let read = async |shard| {
+            let key = (shard, now.history(shard));
+            let known = self.purges.borrow_mut().remove(&key).unwrap_or_default();
+            anyhow::Ok((key, known.catch_up(cluster, shard, now).await?))
+        };
+        let shards = BTreeSet::from_iter(lacking.map(|id| now.shard_of(id)));
+        let found: Vec<_> =
+            stream::iter(shards).map(read).buffer_unordered(CONCURRENT_QUESTIONS).try_collect().await?;
+        self.purges.borrow_mut().extend(found);
+
         let decide = async |link: &Difference<'p>| {
             let version = match self.outdated_side(link, now).filter(|&side| link.has_link[side]) {
                 Some(side) => link_version(cluster, link.pair, side).await?,
                 None => 0,
             };
-            anyhow::Ok(self.right_side(link, version, now).map(|side| (link.pair, side)))
+            let side = self.after_purges(link, self.right_side(link, version, now), now);
+            anyhow::Ok(side.map(|side| (link.pair, side)))
         };
         let answers = stream::iter(links).map(decide).buffer_unordered(CONCURRENT_QUESTIONS);
         answers.try_filter_map(async |answer| Ok(answer)).try_collect().await
@@ -105,6 +122,26 @@ impl Survivors {
             [true, false] => Some(1),
             _ => None,
         }
+    }
+
+    /// The side that is missing, if a recovery may have lost it.
+    fn lacking_side(&self, link: &Difference, now: &Recoveries) -> Option<usize> {
+        let side = link.has_link.iter().position(|has_link| !has_link)?;
+        let (id, kind) = &link.pair.0[side];
+        now.may_have_lost(*id, kind, &self.catalog).then_some(side)
+    }
+
+    /// Corrects the `choice` of a side. A purge that has followed a shard's last recovery is later than every add that the shard has lost.
+    fn after_purges(&self, link: &Difference, choice: Option<usize>, now: &Recoveries) -> Option<usize> {
+        let Some(lacking) = self.lacking_side(link, now) else { return choice };
+        let (id, all) = (link.pair.0[lacking].0, self.purges.borrow());
+        let shard = now.shard_of(id);
+        let purges = &all[&(shard, now.history(shard))];
+        let list = self.side(link.pair, lacking).map(|(list, _)| list);
+        if list.into_iter().chain([Key::object(id)]).any(|key| purges.targets.contains(&key)) {
+            return Some(lacking);
+        }
+        choice.filter(|&side| side == lacking || !purges.has_gap)
     }
 
     /// `version` is that of the link on its [outdated side](Self::outdated_side), or 0.

@@ -27,3 +27,17 @@ Over HTTP, a scan already waited for as long as its shard had fallen back.
 Both need a page to name the version at which it was read, since a link has none. The follower could then hold the page until its stream has come that far, and tell the proxy. That changes a message, and format 14 is frozen, so it was not tried.
 
 **Expected failure.** `a_read_shows_no_older_object_than_its_connection_has_scanned`.
+
+## What an independent test found
+
+All four need a stalled local replica, and then a region that is cut off. Each is an expected failure, and no fix was tried.
+
+| Script | What shows | Cause, by reading |
+|---|---|---|
+| `read_revives_item_that_page_left_out.py` | A read has an item that a page showed to be gone. | Only the items on a page are noted. |
+| `proxy_page_older_than_atomic_read.py` | Through a proxy, a page is older than an `ATOMIC` read. | That read does not raise the version that the connection has been shown. |
+| `link_page_makes_unchanged_lists_refused.py` | With five followers, lists that never changed are refused after `LINK.SCAN`. **The fix caused this.** | A list is noted at the watermark, and a detour knows only its own slots' changes. |
+| `proxy_refuses_feed_for_anothers_read.py` | A proxy refuses a page and a feed read. **The fix caused this.** | Its floor mixes shards and connections, and binds the feed too. |
+
+The fix stays, since a wrong answer is worse than these refusals. On a detour it also costs about 6 MiB for each connection that scans over a million lists, and doubles the follower's CPU for that scan. With no fault, 540 scans had no refusal, and the same latency.
+Once, under load and with no fault, six reads through a proxy were older than a page. That did not recur in five runs.

@@ -29,8 +29,6 @@ use crate::sql::FIRST_HASHED_ID;
 const SAME_EXPIRY: Age = liana_model::expiry::SAME_DEADLINE as Age;
 /// How far the clocks of two shards normally differ at most. An undo of a purge cannot begin so soon after it.
 const USUAL_SKEW: Millis = 250;
-/// How long a watch lasts, and so a group of an undo's writes at most.
-const LONGEST_GROUP: Millis = 30_000;
 
 /// A block's shard, log index and number.
 type BlockId = (Shard, u64, u32);
@@ -55,8 +53,6 @@ pub struct Plan {
     expiring_links: ExpiringLinks,
     /// The sides of links whose next write is an undo's, whatever their type.
     watched_links: HashSet<Item>,
-    /// When some run of an undo has written one of the plan's links.
-    undo_times: BTreeSet<Time>,
     /// The lists from which the window has taken a link. Each says whether it has got one since that it may have lacked before.
     emptier_lists: HashMap<Key, bool>,
     /// A TTL of the window has run out since the window was found, so the plan lacks what that has deleted.
@@ -242,7 +238,6 @@ impl Plan {
             linked_since: HashSet::new(),
             expiring_links,
             watched_links: HashSet::new(),
-            undo_times: BTreeSet::new(),
             emptier_lists,
             stash,
             has_missed_expiry: false,
@@ -330,7 +325,6 @@ impl Plan {
             self.items.modify(side, |planned| {
                 if planned.changes_since == 0 {
                     planned.watched_at = Some(at);
-                    self.undo_times.insert(at);
                     planned.is_brought_back = planned.present_value.hash.is_none();
                 }
             })?;
@@ -387,10 +381,10 @@ impl Plan {
 
     pub fn verdict(&self, item @ (key, _): Item, planned: &Planned) -> Result<Verdict> {
         let purged_at = self.purge_that_counts(item, planned);
-        // A purge from after another run's write has met the link like any other.
+        // Another run may have had an earlier purge in its own window. One from after its write has met the link like any other.
         let has_raced = purged_at.zip(planned.watched_at).is_some_and(|(purged, watched)| {
             planned.outcome.is_some()
-                || (self.has_overlooked(purged, watched, planned)
+                || (watched <= purged.plus_millis(USUAL_SKEW)
                     && purged <= planned.changed_at.plus_millis(USUAL_SKEW))
         });
         let would_go = match planned.earlier {
@@ -422,17 +416,6 @@ impl Plan {
 
     fn purge_that_counts(&self, item: Item, planned: &Planned) -> Option<Time> {
         self.purged_at(item).filter(|&at| planned.earlier.is_some() && Some(at) > planned.set_at)
-    }
-
-    /// Whether the run that wrote the link at `watched` had not seen the purge. One that has the purge in its window, and so means
-    /// to undo it, writes nothing until after it. So this is shown by any write until then that can be of the link's group.
-    fn has_overlooked(&self, purged: Time, watched: Time, planned: &Planned) -> bool {
-        let until = purged.plus_millis(USUAL_SKEW);
-        let last_write = self.undo_times.range(..=until).next_back();
-        // A client whose add has found the link counts on it.
-        watched <= until
-            || (!planned.is_named_since
-                && last_write.is_some_and(|it| watched <= it.plus_millis(LONGEST_GROUP)))
     }
 
     /// Whether another run has brought the link back after a purge, and it cannot be told whether that was meant.

@@ -47,6 +47,23 @@ Some hold only because the manual admits their case. Of those, [a restored count
 - All 326 planted defects were caught, 309 by a story and 17 by a seed.
 - No disk trial failed: 80 of damage (seeds from 500000 and 500100), 6 of power cuts, and with `--deep` 6 and 2 (all from 500000).
 
+## Later commits
+
+Independent tests recorded histories in five regions, with two copies, 255 shards, keys and the proxy: five at 59f742d9, and more at 57ea74e1, after the last change to the servers. None had a lost write or a wrong answer. The later ones had refusals and answers over 5 s after every node had been killed, with the whole cluster on two cores.
+The upgrade from 1d5d46e6, with a rollback, passed with format 14 frozen. `make model-check` did not run to its end: the models of isolated blocks, the counterexamples and the announcements passed.
+
+## New seeds with shrunk limits
+
+Of the 20,000 that were meant to run, 7,000 did, from 270110000 at 86e5f9a7, and a part of the next thousand. A seed takes 4 to 6 s of a core. Six failed. None lost a write.
+
+| Seed | What it broke | Cause |
+|---|---|---|
+| 270111239, 270113941 | A write ended in `UNKNOWN`. | [A sole voter that had been paused restarted at its first move.](bugs/paused-sole-voter-restarts-at-move.md) |
+| 270111034 | A write with a new id was refused. | Its shard changed its home meanwhile, which is now a known issue. |
+| 270112487 | A block was refused 5.2 s after the heal. | One voter had lost its disk and another its power, so a commit needed the first. That caught up by a kilobyte at a time, 215 ms away. |
+| 270115675 | **A read was stale 5.0 s after the heal,** by a write that had been acknowledged 1.2 s before. | With a log of two entries, a primary handed over to a voter that turned out to need a snapshot. That voter began an election, refused the snapshot of the earlier term, and still called itself current. It is [open](bugs/failed-handover-leaves-replica-stale.md). |
+| 270117003 | The config did not come to rest in time. | It still changed every 4 s after 100 s. It was not traced, and fails at 4fa15509 too. |
+
 ## Not run
 
 - The profiles `wide`, `far`, `node`, `shards`, `crowd`, `slow`, `disks`, `changing`, `big`, `heavy`, `returns`, `reboots`, `clocks`, `failing`, `libraries`, `proxy`, `tools`, `tools-node`, `everyday`,

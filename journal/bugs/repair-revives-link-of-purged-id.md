@@ -9,10 +9,13 @@
 **Cause.** A purge finds inverse links through its own lists, which lacked these. The repair took each missing side for the lost add, and never asked whether the list had been purged since.
 
 **Fix.** If a recovered shard lacks a side, [the repair](../../tools/data/src/check/survivors.rs) reads that shard's feed from its recovery on. The feed marks each purge, expiry and clear, even of an empty list.
-Any of them is later than every add that the shard has lost, so the link is deleted. If the feed has been trimmed and shows none, the link stays undecided.
+If it shows one, or has been trimmed, the link stays undecided, and the repair names it and fails.
+
+**Failed attempt,** in e388ca36. That took any such purge for later than every lost add, and deleted the link. An independent test had it delete 50 of 50 good links in two ways: a recovered shard repeats an expiry from before the id was used again, or goes back unnoticed to between a clear and an add.
+`repair_deletes_links_added_after_repeated_expiry.py` and `repair_deletes_link_added_after_clear.py` fail with it. The test below had demanded that deletion, and now demands that the link is named and left alone.
 
 **Cost.** A repair reads each such feed once, and in each later round what is new. Once the feed has been trimmed, by default after a day, lost adds need the operator or `--guess`.
-So they do if the shard's versions were ahead of the clock at its recovery, which looks the same. No format has changed.
+So they do if the shard's versions were ahead of the clock at its recovery, which looks the same, or after a bulk load, which `repair_leaves_lost_adds_after_bulk_load.py` shows as an expected failure. No format has changed.
 
 **Tests.** `a_repair_gives_no_lost_link_back_to_a_list_that_was_erased_after_the_recovery` fails with the old program, as does `repair_revives_links_of_id_purged_after_recovery.py`.
 

@@ -215,6 +215,13 @@ fn a_repair_gives_no_lost_link_back_to_a_list_that_was_erased_after_the_recovery
         eventually("the object is gone", || {
             !format!("{:?}", links.dev.client("a").call::<redis::Value>(&get)).contains("note")
         });
+        if data == "-" {
+            let mut repair = from_runbook(&env, "liana check --repair", &[]);
+            assert!(!repair.wait().success() && repair.output().contains("undecided: "), "after {erase}");
+            assert_eq!(links.data(n), ["-", "x"], "after {erase}");
+            let [first, second] = links.ids[n];
+            links.dev.client("a").write_with_retries(&format!("LINK.DEL {first} likes {second}"));
+        }
         succeeds(from_runbook(&env, "liana check --repair", &[]));
         assert_eq!(links.data(n), [data; 2], "after {erase}");
     }

@@ -6,7 +6,7 @@
 //! The recovered copies show only which side was the later at the first recovery. If the shard of that side has been recovered after
 //! the other, it may have lost a later write. It then prevails only where the outdated side shows that there was none.
 //!
-//! A purge finds links through its own lists, so it misses one whose add its shard has lost. The repair deletes that link in its place.
+//! A purge finds links through its own lists, so it misses one whose add its shard has lost. The repair leaves that link undecided.
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -131,17 +131,16 @@ impl Survivors {
         now.may_have_lost(*id, kind, &self.catalog).then_some(side)
     }
 
-    /// Corrects the `choice` of a side. A purge that has followed a shard's last recovery is later than every add that the shard has lost.
+    /// Corrects the `choice` of a side. A purge that has followed a shard's last recovery may be later than the add that the shard has lost.
+    /// It may also be earlier, as when a recovered shard repeats an expiry, so it only keeps the link from being restored.
     fn after_purges(&self, link: &Difference, choice: Option<usize>, now: &Recoveries) -> Option<usize> {
         let Some(lacking) = self.lacking_side(link, now) else { return choice };
         let (id, all) = (link.pair.0[lacking].0, self.purges.borrow());
         let shard = now.shard_of(id);
         let purges = &all[&(shard, now.history(shard))];
         let list = self.side(link.pair, lacking).map(|(list, _)| list);
-        if list.into_iter().chain([Key::object(id)]).any(|key| purges.targets.contains(&key)) {
-            return Some(lacking);
-        }
-        choice.filter(|&side| side == lacking || !purges.has_gap)
+        let is_purged = list.into_iter().chain([Key::object(id)]).any(|key| purges.targets.contains(&key));
+        choice.filter(|&side| side == lacking || !(is_purged || purges.has_gap))
     }
 
     /// `version` is that of the link on its [outdated side](Self::outdated_side), or 0.

@@ -333,7 +333,12 @@ fn a_store_whose_buffers_have_grown_takes_deletes_and_heals_when_another_program
     assert!(fs::write(volume.0.join("filler"), vec![1; 256 << 20]).is_err());
     eventually("the buffers shrink", || {
         volume.fill_again();
-        server.output().contains("resized the write buffers growth=1")
+        // If the filler has made a write fail, the store is opened again. It then names its buffers only if they are not the usual.
+        let output = server.output();
+        let since_reopening = output.rsplit_once("the disk works again").map(|(_, rest)| rest);
+        output.contains("resized the write buffers growth=1")
+            || since_reopening
+                .is_some_and(|it| it.contains("link up") && !it.contains("resized the write buffers"))
     });
     (2..=last_id / 2).for_each(|id| _ = db.write_with_retries(&format!("OBJ.DEL {id}")));
     fs::remove_file(volume.0.join("filler")).unwrap();

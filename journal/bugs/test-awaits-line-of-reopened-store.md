@@ -10,4 +10,10 @@
 
 **Fix.** The test also accepts a store that has been opened again and has named no other buffers since. All that it then demands of the deletes and the data is unchanged.
 
-That path could not be forced in six more runs, so the rest of the test has not been seen to pass on it.
+A second reader forced that path on real processes, in one run of five, and the deletes and the data held on it. Such a run does not show that a running store shrinks its buffers, which the usual runs do.
+
+## Its set-up could wait for ever
+
+**Found by** the next run of CI. The test stopped writing once the store had 36 MiB beside its feeds, and then waited, with no limit, for the buffers to grow. That figure counts more than the graph's tables, which alone decide the growth, and they had stayed too small. The test went on as soon as 60 more objects were written by hand.
+
+**Fix.** From that size on, it writes five objects a second, and it fails after 2,000. No assertion has changed.

@@ -324,10 +324,13 @@ fn a_store_whose_buffers_have_grown_takes_deletes_and_heals_when_another_program
     let http = db.http_addresses("leader").remove(0);
     let mut last_id = 0;
     while !server.output().contains("resized the write buffers growth=2") {
-        if scrape(&http, "liana_store_bytes") - scrape(&http, "liana_feed_table_bytes") < 36 << 20 {
-            last_id += 1;
-            db.write_with_retries(&put(last_id));
+        // The graph's tables must reach 32 MiB, but not twice that. This figure has the logs' tables too, so it only slows the writes.
+        if scrape(&http, "liana_store_bytes") - scrape(&http, "liana_feed_table_bytes") >= 36 << 20 {
+            std::thread::sleep(std::time::Duration::from_millis(200));
         }
+        last_id += 1;
+        assert!(last_id < 2000, "the buffers have not grown");
+        db.write_with_retries(&put(last_id));
     }
 
     assert!(fs::write(volume.0.join("filler"), vec![1; 256 << 20]).is_err());

@@ -41,3 +41,5 @@ All four need a stalled local replica, and then a region that is cut off. Each i
 
 The fix stays, since a wrong answer is worse than these refusals. On a detour it also costs about 6 MiB for each connection that scans over a million lists, and doubles the follower's CPU for that scan. With no fault, 540 scans had no refusal, and the same latency.
 Once, under load and with no fault, six reads through a proxy were older than a page. That did not recur in five runs.
+
+The fix also hid the planted defect `scan-ignores-own-writes` from its story, since a connection has seen its own recent writes. That defect now turns off both guards, so no test shows that the floor of own writes is needed by itself.

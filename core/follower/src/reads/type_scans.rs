@@ -91,6 +91,12 @@ impl TypeScanJob {
         self.own_writes.of(self.shard())
     }
 
+    /// A connection has also seen its own recent writes, so a scan that ignores those must ignore this too.
+    fn seen_of_shard(&self) -> Option<SeenVersion> {
+        fail::fail_point!("scan-ignores-own-writes", |_| None);
+        Some(self.seen).filter(|seen| seen.shard == self.shard())
+    }
+
     fn room(&self) -> usize {
         self.request.count.saturating_sub(self.items.as_ref().map_or(0, Vec::len))
     }
@@ -180,8 +186,8 @@ impl TypeScans {
         }
         let mut read = ReadJob::new(job.client, job.protocol, job.shard(), Key::object(0), job.arrived_at);
         read.demand.required.floor = floor_of(job.cursor()).max(job.last_own_write());
-        if job.seen.shard == read.shard {
-            read.demand.seen = job.seen;
+        if let Some(seen) = job.seen_of_shard() {
+            read.demand.seen = seen;
         }
         read.demand.sees_all_writes = job.sees_all_writes;
         read.demand.shown_load = job.load;
